@@ -101,6 +101,13 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 
 ## The object store, snapshots and restore
 
+- [`verify` and `restore` omitted a stream that only bundles had](restore-omits-bundled-stream.md)
+- [Refused bundles left the cluster `HEALTHY`](refused-bundles-not-reported.md)
+- [`restore --on-gap keep` omitted a stream because a bundle followed its corrupt object](keep-omits-stream-after-bundle.md)
+- [Brokers deleted an archived bundle with the only copy of its records](archived-bundle-deleted.md)
+- [`accept-loss` never ended if a pass over the bundles took 30 s](accept-loss-waits-for-bundles.md)
+- [Deleted streams kept their turns for offload](deleted-streams-delay-offload.md)
+- [A restore from a standby's bucket lost a whole pacing interval](standby-stores-no-bundles.md)
 - [A mirror's abandoned restart made a restore omit records](abandoned-restart-misleads-restore.md)
 - [A promotion waited for a target that was down](promotion-waits-for-target.md)
 - [Objects that a failback had discarded made intact records unreadable](discarded-objects-false-unreadable.md)

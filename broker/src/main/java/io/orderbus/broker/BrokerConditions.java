@@ -86,6 +86,7 @@ final class BrokerConditions {
         .bucket()
         .findUncheckedCause()
         .or(() -> Optional.of(broker.archive().getRecentFailure()).filter(text -> !text.isEmpty()))
-        .or(broker.bucket()::findCopyFailure);
+        .or(broker.bucket()::findCopyFailure)
+        .or(broker.bundles()::findFailure);
   }
 }

@@ -1,6 +1,7 @@
 package io.orderbus.broker;
 
 import io.orderbus.archive.ObjectStore;
+import io.orderbus.archive.bundle.BundleSource;
 import io.orderbus.archive.bundle.BundleSweeper;
 import io.orderbus.archive.bundle.BundleUnpacker;
 import io.orderbus.archive.bundle.BundleWriter;
@@ -135,6 +136,7 @@ public final class BrokerNode implements Node {
             streamId ->
                 metadata.findStream(streamId).map(StreamMetadata::getOrigins).orElse(List.of()));
     bucket.setAcceptListener(archive::repeatFailedRequests);
+    var bundles = new BundleSource(node.clusterId(), eventLoop, bucket);
     var unreadableHistory = new UnreadableHistory(eventLoop, metadata, controllers, archive);
     var clock = new TickClock(node.getHeartbeatIntervalNanos());
     var loopMonitor = new LoopMonitor(node, eventLoop);
@@ -171,15 +173,15 @@ public final class BrokerNode implements Node {
                 config.tuning().getStepBytes(),
                 targets::getSyncDelayNanos,
                 cache::getOrderedBytes),
-            new OffloadPacer(clock, config.tuning()),
+            new OffloadPacer(clock, config.tuning(), metadata),
+            bundles,
             new BundleWriter(
-                node.clusterId(),
+                bundles,
                 self.bootId(),
                 eventLoop,
-                bucket,
                 metadata,
                 config.tuning().getBundleIntervalNanos()),
-            new BundleUnpacker(node.clusterId(), eventLoop, bucket, archive),
+            new BundleUnpacker(bundles, eventLoop, archive),
             clock,
             loopMonitor,
             new BrokerCounters(),
@@ -207,7 +209,8 @@ public final class BrokerNode implements Node {
     deletedStreamCleaner = new DeletedStreamCleaner(context);
     context.problems().addSource(unreadableHistory::reportProblems);
     SnapshotSweeper.startSweeps(context);
-    BundleSweeper.startSweeps(node.clusterId(), eventLoop, bucket, metadata, self);
+    BundleSweeper.startSweeps(bundles, eventLoop, metadata, self);
+    context.problems().addSource(bundles::reportProblems);
     HistoryScan.startScans(eventLoop, metadata, context.self(), unreadableHistory);
     listener = peers.listen(node.listen(), connections);
     eventLoop.scheduleRepeating(node.getHeartbeatIntervalNanos(), this::handleTick);
@@ -353,6 +356,7 @@ public final class BrokerNode implements Node {
 
   private void handleTick() {
     context.clock().tick();
+    context.offloadPacer().grantPermits();
     pathMonitor.handleTick(/* isOwner= */ !streams.getOwners().isEmpty());
     streams.getPeers().handleTick();
     streams.handleTick();

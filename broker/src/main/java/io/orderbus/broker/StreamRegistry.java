@@ -242,7 +242,7 @@ final class StreamRegistry {
                 .filter(Owner::isBlockedByReadErrors)
                 .map(Owner::getStreamId),
             listRoles(problemStreamsById.values(), LossAssessment.class).stream()
-                .filter(LossAssessment::isBlockedByReadErrors)
+                .filter(loss -> loss.isBlockedByReadErrors() || loss.isBlockedByBundles())
                 .map(LossAssessment::getStreamId))
         .sorted()
         .toList();

@@ -1,61 +1,211 @@
 package io.orderbus.archive.bundle;
 
+import io.orderbus.archive.MonitoredObjectStore;
 import io.orderbus.archive.ObjectStore;
 import io.orderbus.archive.ObjectStore.Summary;
 import io.orderbus.protocol.UnsupportedFormatException;
+import io.orderbus.protocol.health.Problem;
+import io.orderbus.protocol.health.ReportedProblem;
+import io.orderbus.transport.EventLoop;
+import io.orderbus.transport.RateLimitedLog;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.stream.Collectors;
 
-/** Lists and reads the {@link TailBundle}s of a cluster. Each call is one attempt. */
-record BundleSource(String clusterId, ObjectStore store) {
-  private static final Logger LOG = LoggerFactory.getLogger(BundleSource.class);
+/**
+ * Sends all requests of a broker for {@link TailBundle}s. Each is repeated until it succeeds, and
+ * is reported meanwhile: a policy can refuse their prefix while all other requests succeed.
+ */
+public final class BundleSource {
+  static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  void listBundles(Consumer<List<Summary>> onListed, Consumer<RuntimeException> onFailure) {
-    listBundlesAfter(new ArrayList<>(), onListed, onFailure);
+  private enum Operation {
+    LIST,
+    GET,
+    PUT,
+    DELETE
   }
 
-  /** A bundle that is deleted, corrupt or archived has no parts. */
+  private final class Request<T> {
+    final Operation operation;
+    final String key;
+    final BiConsumer<Consumer<T>, Consumer<RuntimeException>> attempt;
+    final Consumer<T> onSuccess;
+    String failure = "";
+
+    Request(
+        Operation operation,
+        String key,
+        BiConsumer<Consumer<T>, Consumer<RuntimeException>> attempt,
+        Consumer<T> onSuccess) {
+      this.operation = operation;
+      this.key = key;
+      this.attempt = attempt;
+      this.onSuccess = onSuccess;
+    }
+
+    void startAttempt() {
+      attempt.accept(
+          result -> {
+            failingRequests.remove(this);
+            onSuccess.accept(result);
+          },
+          error -> {
+            failure =
+                "%s of %s: %s".formatted(operation, key, MonitoredObjectStore.formatFailure(error));
+            failingRequests.add(this);
+            log.logWarning("A request failed and will be retried: " + failure);
+            loop.schedule(RETRY_DELAY_NANOS, this::startAttempt);
+          });
+    }
+  }
+
+  private final String clusterId;
+  private final EventLoop loop;
+  private final ObjectStore store;
+  private final RateLimitedLog log;
+  private final Set<Request<?>> failingRequests = new LinkedHashSet<>();
+
+  /** The cause of each bundle that was corrupt or archived at its last read. */
+  private final NavigableMap<String, String> unreadableCausesByKey = new TreeMap<>();
+
+  public BundleSource(String clusterId, EventLoop loop, ObjectStore store) {
+    this.clusterId = clusterId;
+    this.loop = loop;
+    this.store = store;
+    this.log = new RateLimitedLog(BundleSource.class, loop);
+  }
+
+  /** Returns the failure of a request that has not succeeded since. */
+  public Optional<String> findFailure() {
+    return failingRequests.stream().findFirst().map(request -> request.failure);
+  }
+
+  public void reportProblems(Consumer<ReportedProblem> sink) {
+    if (hasUnreadableBundle()) {
+      var first = unreadableCausesByKey.firstEntry();
+      sink.accept(
+          ReportedProblem.ofNode(
+              Problem.Kind.HISTORY_UNREADABLE,
+              "%s is the first of %d unreadable bundles, which may have records that no other object has: %s"
+                  .formatted(first.getKey(), unreadableCausesByKey.size(), first.getValue()),
+              "Restore each from its archive tier, or put it back. Delete it only if no stream's offload is stalled and no stream waits for accept-loss."));
+    }
+  }
+
+  String getClusterId() {
+    return clusterId;
+  }
+
+  boolean hasFailingRead() {
+    return failingRequests.stream()
+        .anyMatch(
+            request -> request.operation == Operation.LIST || request.operation == Operation.GET);
+  }
+
+  boolean hasUnreadableBundle() {
+    return !unreadableCausesByKey.isEmpty();
+  }
+
+  void listBundles(Consumer<List<Summary>> onListed) {
+    listBundlesAfter(new ArrayList<>(), onListed);
+  }
+
+  /**
+   * A bundle that is deleted has no parts.
+   *
+   * @param onUnreadable gets the cause if the bundle is corrupt or archived, so that its parts are
+   *     unknown
+   */
   void readParts(
       Summary bundle,
       Consumer<List<TailBundle.Part>> onRead,
-      Consumer<RuntimeException> onFailure) {
-    store.get(
-        bundle,
-        content -> TailBundle.decodeParts(clusterId, content),
-        onRead,
-        failure -> {
-          if (!ObjectStore.isObjectFailure(failure)
-              || failure instanceof UnsupportedFormatException) {
-            onFailure.accept(failure);
-            return;
-          }
-          if (!(failure instanceof ObjectStore.NoSuchObjectException)) {
-            LOG.warn("Ignoring key={}: {}", bundle.key(), failure.getMessage());
-          }
-          onRead.accept(List.of());
-        });
+      Consumer<RuntimeException> onUnreadable) {
+    Consumer<List<TailBundle.Part>> onParts =
+        parts -> {
+          unreadableCausesByKey.remove(bundle.key());
+          onRead.accept(parts);
+        };
+    new Request<Runnable>(
+            Operation.GET,
+            bundle.key(),
+            (onResult, onFailure) ->
+                store.get(
+                    bundle,
+                    content -> TailBundle.decodeParts(clusterId, content),
+                    parts -> onResult.accept(() -> onParts.accept(parts)),
+                    failure -> {
+                      if (failure instanceof ObjectStore.NoSuchObjectException) {
+                        onResult.accept(() -> onParts.accept(List.of()));
+                      } else if (ObjectStore.isObjectFailure(failure)
+                          && !(failure instanceof UnsupportedFormatException)) {
+                        unreadableCausesByKey.put(
+                            bundle.key(), MonitoredObjectStore.formatFailure(failure));
+                        onResult.accept(() -> onUnreadable.accept(failure));
+                      } else {
+                        onFailure.accept(failure);
+                      }
+                    }),
+            Runnable::run)
+        .startAttempt();
   }
 
-  private void listBundlesAfter(
-      List<Summary> listed,
-      Consumer<List<Summary>> onListed,
-      Consumer<RuntimeException> onFailure) {
+  void storeBundle(String key, TailBundle bundle, Runnable onStored) {
+    sendCommand(
+        Operation.PUT,
+        key,
+        (onDone, onFailure) -> store.put(key, bundle::encode, onDone, onFailure),
+        onStored);
+  }
+
+  void deleteBundle(String key, Runnable onDeleted) {
+    sendCommand(
+        Operation.DELETE,
+        key,
+        (onDone, onFailure) -> store.delete(key, onDone, onFailure),
+        onDeleted);
+  }
+
+  private void sendCommand(
+      Operation operation,
+      String key,
+      BiConsumer<Runnable, Consumer<RuntimeException>> command,
+      Runnable onSuccess) {
+    new Request<Boolean>(
+            operation,
+            key,
+            (onResult, onFailure) -> command.accept(() -> onResult.accept(true), onFailure),
+            _ -> onSuccess.run())
+        .startAttempt();
+  }
+
+  private void listBundlesAfter(List<Summary> listed, Consumer<List<Summary>> onListed) {
     String prefix = TailBundle.formatPrefix(clusterId);
-    store.list(
-        prefix,
-        listed.isEmpty() ? prefix : listed.getLast().key(),
-        ObjectStore.ALL_KEYS,
-        page -> {
-          listed.addAll(page.objects());
-          if (page.isTruncated()) {
-            listBundlesAfter(listed, onListed, onFailure);
-          } else {
-            onListed.accept(listed);
-          }
-        },
-        onFailure);
+    String startAfter = listed.isEmpty() ? prefix : listed.getLast().key();
+    new Request<ObjectStore.Page>(
+            Operation.LIST,
+            prefix,
+            (onPage, onFailure) ->
+                store.list(prefix, startAfter, ObjectStore.ALL_KEYS, onPage, onFailure),
+            page -> {
+              listed.addAll(page.objects());
+              if (page.isTruncated()) {
+                listBundlesAfter(listed, onListed);
+              } else {
+                unreadableCausesByKey
+                    .keySet()
+                    .retainAll(listed.stream().map(Summary::key).collect(Collectors.toSet()));
+                onListed.accept(listed);
+              }
+            })
+        .startAttempt();
   }
 }

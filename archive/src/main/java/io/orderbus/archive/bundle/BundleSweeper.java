@@ -1,6 +1,5 @@
 package io.orderbus.archive.bundle;
 
-import io.orderbus.archive.ObjectStore;
 import io.orderbus.archive.ObjectStore.Summary;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.NodeInfo;
@@ -12,8 +11,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
 /**
- * Deletes the obsolete bundles that their writer has left, because it has ended or a request has
- * failed. It runs on the first broker that is up, and reads only those that two listings show.
+ * Deletes the obsolete bundles that their writer has left. It runs on the first broker that is up,
+ * and on one that reports an unreadable bundle. It reads only those that two listings show.
  */
 public final class BundleSweeper {
   private static final long INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(5);
@@ -33,12 +32,8 @@ public final class BundleSweeper {
   }
 
   public static void startSweeps(
-      String clusterId,
-      EventLoop loop,
-      ObjectStore store,
-      ClusterMetadata metadata,
-      NodeInfo self) {
-    new BundleSweeper(new BundleSource(clusterId, store), loop, metadata, self).scheduleSweep();
+      BundleSource source, EventLoop loop, ClusterMetadata metadata, NodeInfo self) {
+    new BundleSweeper(source, loop, metadata, self).scheduleSweep();
   }
 
   private void scheduleSweep() {
@@ -46,8 +41,8 @@ public final class BundleSweeper {
   }
 
   private void startSweep() {
-    if (metadata.isFirstLiveBroker(self)) {
-      source.listBundles(this::handleListing, _ -> scheduleSweep());
+    if (metadata.isFirstLiveBroker(self) || source.hasUnreadableBundle()) {
+      source.listBundles(this::handleListing);
     } else {
       scheduleSweep();
     }
@@ -71,13 +66,11 @@ public final class BundleSweeper {
         parts -> {
           if (parts.stream()
               .allMatch(part -> TailBundle.isObsolete(metadata, part.streamId(), part.end()))) {
-            source
-                .store()
-                .delete(bundle.key(), () -> checkNextBundle(bundles), _ -> scheduleSweep());
+            source.deleteBundle(bundle.key(), () -> checkNextBundle(bundles));
           } else {
             checkNextBundle(bundles);
           }
         },
-        _ -> scheduleSweep());
+        _ -> checkNextBundle(bundles));
   }
 }

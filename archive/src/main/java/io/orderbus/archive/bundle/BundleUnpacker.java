@@ -1,5 +1,6 @@
 package io.orderbus.archive.bundle;
 
+import io.orderbus.archive.ObjectKey;
 import io.orderbus.archive.ObjectStore;
 import io.orderbus.archive.ObjectStore.Summary;
 import io.orderbus.archive.stream.Archive;
@@ -11,7 +12,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Stores a stream's parts of all bundles as its own objects, for a stream that the targets have
@@ -19,9 +21,17 @@ import java.util.concurrent.TimeUnit;
  */
 public final class BundleUnpacker {
   private static final int MAX_CONCURRENT_BUNDLES = 16;
-  private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private record Request(long startIndex, Runnable onUnpacked) {}
+  private static final class Request {
+    final Predicate<ObjectKey> isNeeded;
+    final Consumer<Boolean> onFinished;
+    boolean isComplete = true;
+
+    Request(Predicate<ObjectKey> isNeeded, Consumer<Boolean> onFinished) {
+      this.isNeeded = isNeeded;
+      this.onFinished = onFinished;
+    }
+  }
 
   private final BundleSource source;
   private final EventLoop loop;
@@ -32,23 +42,32 @@ public final class BundleUnpacker {
   private boolean isPassRunning;
   private int runningBundleCount;
 
-  public BundleUnpacker(String clusterId, EventLoop loop, ObjectStore store, Archive archive) {
-    this.source = new BundleSource(clusterId, store);
+  public BundleUnpacker(BundleSource source, EventLoop loop, Archive archive) {
+    this.source = source;
     this.loop = loop;
     this.archive = archive;
   }
 
   /**
-   * Stores the parts with an entry from {@code startIndex} on. A stream has one request at a time.
+   * Stores each part whose key satisfies {@code isNeeded}, in one attempt, so that a refused upload
+   * blocks no other stream. A stream has one request at a time.
+   *
+   * @param onFinished gets false if an upload has failed
    */
-  public Cancellable unpackParts(int streamId, long startIndex, Runnable onUnpacked) {
-    var request = new Request(startIndex, onUnpacked);
+  public Cancellable unpackParts(
+      int streamId, Predicate<ObjectKey> isNeeded, Consumer<Boolean> onFinished) {
+    var request = new Request(isNeeded, onFinished);
     waitingRequests.put(streamId, request);
     startPassIfIdle();
     return () -> {
       waitingRequests.remove(streamId, request);
       runningRequests.remove(streamId, request);
     };
+  }
+
+  /** Returns whether the object store answers the requests of a pass, however long that takes. */
+  public boolean isProgressing() {
+    return !source.hasFailingRead() && archive.getUploadOutageNanos() == 0;
   }
 
   private void startPassIfIdle() {
@@ -65,11 +84,13 @@ public final class BundleUnpacker {
         bundles -> {
           remainingBundles.addAll(bundles);
           continuePass();
-        },
-        _ -> loop.schedule(RETRY_DELAY_NANOS, this::listBundles));
+        });
   }
 
   private void continuePass() {
+    if (runningRequests.isEmpty()) {
+      remainingBundles.clear();
+    }
     while (runningBundleCount < MAX_CONCURRENT_BUNDLES && !remainingBundles.isEmpty()) {
       runningBundleCount++;
       readBundle(remainingBundles.remove());
@@ -78,7 +99,7 @@ public final class BundleUnpacker {
       List<Request> finished = List.copyOf(runningRequests.values());
       runningRequests.clear();
       isPassRunning = false;
-      finished.forEach(request -> request.onUnpacked.run());
+      finished.forEach(request -> request.onFinished.accept(request.isComplete));
       startPassIfIdle();
     }
   }
@@ -87,23 +108,36 @@ public final class BundleUnpacker {
     source.readParts(
         bundle,
         parts -> uploadNextPart(parts.iterator()),
-        _ -> loop.schedule(RETRY_DELAY_NANOS, () -> readBundle(bundle)));
+        cause -> {
+          // The records of an archived bundle still exist, unlike those of a corrupt one.
+          if (cause instanceof ObjectStore.ArchiveTierException && !runningRequests.isEmpty()) {
+            loop.schedule(BundleSource.RETRY_DELAY_NANOS, () -> readBundle(bundle));
+          } else {
+            finishBundle();
+          }
+        });
   }
 
   private void uploadNextPart(Iterator<TailBundle.Part> parts) {
     while (parts.hasNext()) {
       TailBundle.Part part = parts.next();
+      var key = new ObjectKey(source.getClusterId(), part.streamId(), part.start(), part.end());
       Request request = runningRequests.get(part.streamId());
-      if (request != null && part.end().index() > request.startIndex) {
-        archive.upload(
-            part.streamId(),
-            part.start(),
-            part.end(),
-            part.entries().retain(),
-            () -> uploadNextPart(parts));
+      if (request != null && request.isNeeded.test(key)) {
+        archive.tryUpload(
+            key,
+            part.entries(),
+            isStored -> {
+              request.isComplete &= isStored;
+              uploadNextPart(parts);
+            });
         return;
       }
     }
+    finishBundle();
+  }
+
+  private void finishBundle() {
     runningBundleCount--;
     continuePass();
   }

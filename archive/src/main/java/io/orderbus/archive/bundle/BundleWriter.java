@@ -1,10 +1,8 @@
 package io.orderbus.archive.bundle;
 
-import io.orderbus.archive.ObjectStore;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.transport.EventLoop;
-import io.orderbus.transport.RateLimitedLog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -14,7 +12,6 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Stores a broker's {@link TailBundle}s, one at a time and in order, and deletes each once it is
@@ -25,28 +22,24 @@ public final class BundleWriter {
   private static final int MAX_BUNDLE_BYTES = 16 << 20;
 
   private static final int MAX_TRACKED_COUNT = 4096;
-  private static final int MAX_DELETIONS_PER_ROUND = 4;
+  private static final int MAX_RUNNING_DELETION_COUNT = 4;
   private static final int FEATURE_LEVEL = 4;
 
   private record PartEnd(int streamId, LogPosition end) {}
 
-  private final String clusterId;
   private final long runId;
   private final EventLoop loop;
-  private final ObjectStore store;
+  private final BundleSource source;
   private final ClusterMetadata metadata;
   private final long intervalNanos;
-  private final RateLimitedLog log;
   private final List<TailBundle.Part> collectedParts = new ArrayList<>();
 
   /** The parts of each stored bundle that were not obsolete at its last check. */
   private final SequencedMap<String, Queue<PartEnd>> neededPartsByKey = new LinkedHashMap<>();
 
-  /** The bundle that is not stored yet. It is repeated in each round. */
-  private @Nullable TailBundle currentBundle;
-
   private long storedCount;
   private int collectedBytes;
+  private int runningDeletionCount;
   private boolean isPutRunning;
   private boolean isRoundScheduled;
 
@@ -54,19 +47,16 @@ public final class BundleWriter {
    * Creates the writer of the run {@code runId}, which starts a round each {@code intervalNanos}.
    */
   public BundleWriter(
-      String clusterId,
+      BundleSource source,
       long runId,
       EventLoop loop,
-      ObjectStore store,
       ClusterMetadata metadata,
       long intervalNanos) {
-    this.clusterId = clusterId;
     this.runId = runId;
     this.loop = loop;
-    this.store = store;
+    this.source = source;
     this.metadata = metadata;
     this.intervalNanos = intervalNanos;
-    this.log = new RateLimitedLog(BundleWriter.class, loop);
   }
 
   /** Returns the longest time from {@link #addPart} to the start of its upload. */
@@ -74,9 +64,14 @@ public final class BundleWriter {
     return intervalNanos;
   }
 
+  /** Returns whether the feature level of {@code metadata} has bundles. */
+  public static boolean isEnabled(ClusterMetadata metadata) {
+    return metadata.getFeatureLevel() >= FEATURE_LEVEL;
+  }
+
   /** Returns false while the uploads lag, or the feature level has no bundles. */
   public boolean acceptsPart() {
-    return metadata.getFeatureLevel() >= FEATURE_LEVEL && collectedBytes < MAX_BUNDLE_BYTES;
+    return isEnabled(metadata) && collectedBytes < MAX_BUNDLE_BYTES;
   }
 
   /** Requires {@link #acceptsPart}. The entries are in a heap buffer, which needs no release. */
@@ -95,38 +90,27 @@ public final class BundleWriter {
 
   private void runRound() {
     isRoundScheduled = false;
-    if (currentBundle == null && !collectedParts.isEmpty()) {
-      currentBundle = new TailBundle(clusterId, List.copyOf(collectedParts));
+    if (!isPutRunning && !collectedParts.isEmpty()) {
+      putBundle(new TailBundle(source.getClusterId(), List.copyOf(collectedParts)));
       collectedParts.clear();
       collectedBytes = 0;
     }
-    if (currentBundle != null && !isPutRunning) {
-      putBundle(currentBundle);
-    }
     deleteObsoleteBundles();
-    if (currentBundle != null || !neededPartsByKey.isEmpty()) {
+    if (isPutRunning || !neededPartsByKey.isEmpty()) {
       scheduleRound();
     }
   }
 
   private void putBundle(TailBundle bundle) {
     String key =
-        TailBundle.formatPrefix(clusterId)
+        TailBundle.formatPrefix(bundle.clusterId())
             + String.format(Locale.ROOT, "%016x-%019d", runId, storedCount);
     isPutRunning = true;
-    store.put(
-        key,
-        bundle::encode,
-        () -> handleStored(key, bundle),
-        failure -> {
-          isPutRunning = false;
-          log.logWarning("Cannot store key=%s: %s".formatted(key, failure));
-        });
+    source.storeBundle(key, bundle, () -> handleStored(key, bundle));
   }
 
   private void handleStored(String key, TailBundle bundle) {
     isPutRunning = false;
-    currentBundle = null;
     storedCount++;
     neededPartsByKey.put(
         key,
@@ -144,10 +128,11 @@ public final class BundleWriter {
         neededPartsByKey.entrySet().stream()
             .filter(bundle -> bundle.getValue().isEmpty())
             .map(Map.Entry::getKey)
-            .limit(MAX_DELETIONS_PER_ROUND)
+            .limit(MAX_RUNNING_DELETION_COUNT - runningDeletionCount)
             .toList()) {
       neededPartsByKey.remove(key);
-      store.delete(key, () -> {}, _ -> {});
+      runningDeletionCount++;
+      source.deleteBundle(key, () -> runningDeletionCount--);
     }
   }
 

@@ -125,6 +125,18 @@ public final class Archive {
     return upload;
   }
 
+  /** Like {@link #upload}, but in one attempt. {@code entries} must need no release. */
+  public void tryUpload(ObjectKey key, ByteBuf entries, Consumer<Boolean> onFinished) {
+    store.put(
+        key.toString(),
+        () -> ArchivedObject.encode(key, entries),
+        () -> onFinished.accept(true),
+        failure -> {
+          retries.logFailure("upload", key.streamId(), failure);
+          onFinished.accept(false);
+        });
+  }
+
   /** Returns a writer that runs {@code onStored} after each marker that it has stored. */
   public WatermarkWriter createWatermarkWriter(int streamId, Runnable onStored) {
     return new WatermarkWriter(

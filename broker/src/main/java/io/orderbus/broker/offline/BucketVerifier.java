@@ -90,7 +90,7 @@ public final class BucketVerifier {
   public List<StreamReport> verifyCluster(String clusterId, Predicate<String> nameFilter) {
     Bucket objects = BundleBucket.loadBundles(bucket, clusterId, parallelism);
     List<StoredStream> streams =
-        StoredStream.listStreams(bucket, clusterId, parallelism).stream()
+        StoredStream.listStreams(objects, clusterId, parallelism).stream()
             .filter(stream -> nameFilter.test(stream.descriptor().name()))
             .toList();
     streams.stream()

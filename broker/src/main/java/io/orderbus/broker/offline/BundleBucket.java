@@ -171,6 +171,13 @@ final class BundleBucket implements Bucket {
     bucket.writeObject(key, content);
   }
 
+  /** Returns the streams that have a part in a bundle of {@code bucket}. */
+  static List<Integer> listBundledStreamIds(Bucket bucket) {
+    return bucket instanceof BundleBucket bundles
+        ? bundles.streamsByPrefix.values().stream().map(stream -> stream.streamId).toList()
+        : List.of();
+  }
+
   /** Returns the objects of {@code streamId} that only the bundles of {@code bucket} may have. */
   static List<Summary> listBundledObjects(Bucket bucket, int streamId) {
     if (!(bucket instanceof BundleBucket bundles)) {

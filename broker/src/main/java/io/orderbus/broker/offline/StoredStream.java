@@ -100,8 +100,8 @@ record StoredStream(StreamDescriptor descriptor, List<Problem> problems) {
   }
 
   /**
-   * Returns each stream that has a descriptor, an object or a watermark marker, with its last
-   * descriptor or its tombstone.
+   * Returns each stream that has a descriptor, an object, a watermark marker or a part in a bundle,
+   * with its last descriptor or its tombstone.
    */
   private static SortedMap<Integer, Optional<Summary>> findLastDescriptors(
       Bucket bucket, String clusterId) {
@@ -121,6 +121,9 @@ record StoredStream(StreamDescriptor descriptor, List<Problem> problems) {
         .forEach(addStream);
     new StoredWatermarks(bucket, clusterId)
         .findOtherStreamIds(descriptors.keySet())
+        .forEach(addStream);
+    BundleBucket.listBundledStreamIds(bucket).stream()
+        .filter(streamId -> !descriptors.containsKey(streamId))
         .forEach(addStream);
     return descriptors;
   }

@@ -50,6 +50,11 @@ final class StreamEndSearch {
   /** It is read only once, since a running cluster would overtake each listing. */
   private Optional<LogPosition> lastMarker = Optional.empty();
 
+  /**
+   * The start of a gap after which the objects have no checkpoint, and so cannot end the stream.
+   */
+  private Optional<LogPosition> maxEnd = Optional.empty();
+
   StreamEndSearch(Bucket bucket, StoredStream stream) {
     this.bucket = bucket;
     this.stream = stream;
@@ -71,21 +76,24 @@ final class StreamEndSearch {
     throw createError("its last %d objects are corrupt".formatted(corruptionsByKey.size()));
   }
 
-  /** Returns nothing if it has found another corrupt object, or a marker after the listed ones. */
+  /**
+   * Returns nothing if it has found another corrupt object, a gap after the last checkpoint, or a
+   * marker after the listed objects.
+   */
   private Optional<Result> tryFindEnd(GapPolicy policy) {
     Coverage coverage = listCoverage();
     LogPosition end =
         descriptor.clampToOriginEnd(
             policy == GapPolicy.TRUNCATE
                 ? coverage.findFirstMissing(descriptor.start())
-                : coverage.getIntactEnd());
+                : maxEnd.orElseGet(coverage::getIntactEnd));
     if (coverage.hasUnknownOrigin()) {
       throw createError("it has had an accepted loss, and no intact descriptor says where");
     }
     if (descriptor.name().isEmpty() && end.equals(LogPosition.FIRST)) {
       throw createError("no intact descriptor has its start, and no object its first entry");
     }
-    Optional<List<Entry>> tail = readTail(end);
+    Optional<List<Entry>> tail = readTail(coverage, end);
     if (tail.isEmpty()) {
       return Optional.empty();
     }
@@ -150,9 +158,14 @@ final class StreamEndSearch {
   }
 
   /** An object that ends at a segment's header can lack a checkpoint, so this reads backwards. */
-  private Optional<List<Entry>> readTail(LogPosition end) {
+  private Optional<List<Entry>> readTail(Coverage coverage, LogPosition end) {
     List<Entry> reversedTail = new ArrayList<>();
     for (LogPosition position = end; !position.equals(LogPosition.FIRST); ) {
+      Optional<LogPosition> gapStart = findGapBefore(coverage, position);
+      if (gapStart.isPresent()) {
+        maxEnd = gapStart;
+        return Optional.empty();
+      }
       StoredObject object = findObjectBefore(position);
       Optional<List<Entry>> entries = readEntries(object);
       if (entries.isEmpty()) {
@@ -169,6 +182,15 @@ final class StreamEndSearch {
       position = object.key().start();
     }
     return Optional.of(reversedTail.reversed());
+  }
+
+  /** Returns the start of the gap that ends at {@code position}, if an object precedes that gap. */
+  private Optional<LogPosition> findGapBefore(Coverage coverage, LogPosition position) {
+    return coverage.findGaps(descriptor.start(), position).stream()
+        .filter(gap -> gap.end().index() == position.index())
+        .map(Coverage.Span::start)
+        .filter(start -> start.index() > descriptor.start().index())
+        .findFirst();
   }
 
   private StoredObject findObjectBefore(LogPosition position) {

@@ -394,6 +394,7 @@ public final class Owner implements StreamRole {
   private void updateMirroring(Mirroring mirroring) {
     mirroring.writer.update(
         chain.getAvailability(), /* needsSpace= */ chain.countFullMembers() > 0);
+    archiver.copyDeferredEntries(mirroring.writer.isCheckpointOverdue());
     mirroring.repair.update();
     updateFollowers();
   }
@@ -412,7 +413,7 @@ public final class Owner implements StreamRole {
     }
     chain.reserveSessions(serving.timeouts.getSessionCount());
     orderCheckpointIfDue(serving.sequencer);
-    archiver.copyDeferredEntries();
+    archiver.copyDeferredEntries(/* isDeferredByPrimary= */ false);
     serving.repair.update();
     if (canOrderControlEntries()) {
       serving.retentionClock.update();

@@ -1,5 +1,6 @@
 package io.orderbus.broker.role;
 
+import io.orderbus.archive.bundle.BundleSource;
 import io.orderbus.archive.bundle.BundleUnpacker;
 import io.orderbus.archive.bundle.BundleWriter;
 import io.orderbus.archive.identity.BucketGate;
@@ -34,6 +35,7 @@ public record BrokerContext(
     QueueBudget queueBudget,
     BackgroundScheduler scheduler,
     OffloadPacer offloadPacer,
+    BundleSource bundles,
     BundleWriter bundleWriter,
     BundleUnpacker bundleUnpacker,
     TickClock clock,

@@ -23,6 +23,7 @@ import java.time.Duration;
  *     it, a short stream is read from the object store as a long one is.
  * @param forwardingBytesPerSecond the rate of the broker's entries from which it has the target in
  *     its zone forward them, and follows unread streams without their records
+ * @param quietObjectInterval the mean time between two objects of the broker's quiet streams
  */
 public record BrokerTuning(
     int entryBytes,
@@ -35,7 +36,11 @@ public record BrokerTuning(
     int maxProducerCount,
     Duration producerIdleTimeout,
     boolean readsTrimmedEntries,
-    long forwardingBytesPerSecond) {
+    long forwardingBytesPerSecond,
+    Duration quietObjectInterval) {
+  /** So many quiet streams can each end an object in every checkpoint interval. */
+  private static final int QUIET_OBJECTS_PER_INTERVAL = 200;
+
   public static final BrokerTuning DEFAULT =
       new BrokerTuning(
           256 << 10,
@@ -66,7 +71,8 @@ public record BrokerTuning(
         Limits.MAX_PRODUCERS_PER_STREAM,
         Limits.PRODUCER_IDLE_TIMEOUT,
         /* readsTrimmedEntries= */ true,
-        /* forwardingBytesPerSecond= */ 10_000_000);
+        /* forwardingBytesPerSecond= */ 10_000_000,
+        checkpointInterval.dividedBy(QUIET_OBJECTS_PER_INTERVAL));
   }
 
   /** Returns the credit that a standby's broker gives each broker of the primary. */
@@ -100,7 +106,8 @@ public record BrokerTuning(
         rowCount,
         idleTimeout,
         readsTrimmedEntries,
-        forwardingBytesPerSecond);
+        forwardingBytesPerSecond,
+        quietObjectInterval);
   }
 
   public BrokerTuning withoutTrimmedReads() {
@@ -115,7 +122,8 @@ public record BrokerTuning(
         maxProducerCount,
         producerIdleTimeout,
         /* readsTrimmedEntries= */ false,
-        forwardingBytesPerSecond);
+        forwardingBytesPerSecond,
+        quietObjectInterval);
   }
 
   public BrokerTuning withForwardingFrom(long bytesPerSecond) {
@@ -130,7 +138,24 @@ public record BrokerTuning(
         maxProducerCount,
         producerIdleTimeout,
         readsTrimmedEntries,
-        bytesPerSecond);
+        bytesPerSecond,
+        quietObjectInterval);
+  }
+
+  public BrokerTuning withQuietObjectInterval(Duration interval) {
+    return new BrokerTuning(
+        entryBytes,
+        checkpointBytes,
+        checkpointInterval,
+        uncommittedBytes,
+        maxLagEntries,
+        fetchBytes,
+        auditInterval,
+        maxProducerCount,
+        producerIdleTimeout,
+        readsTrimmedEntries,
+        forwardingBytesPerSecond,
+        interval);
   }
 
   /** Returns the time between a broker's bundles of the quiet streams' entries. */

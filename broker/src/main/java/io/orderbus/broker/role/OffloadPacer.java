@@ -1,7 +1,11 @@
 package io.orderbus.broker.role;
 
+import io.orderbus.archive.bundle.BundleWriter;
 import io.orderbus.node.TickClock;
+import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.transport.PermitQueue;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,17 +14,14 @@ import org.jspecify.annotations.Nullable;
  * They get permits in the order of their requests. See journal/many-streams.md.
  */
 public final class OffloadPacer {
-  /** So many quiet streams can each end an object in every checkpoint interval. */
-  private static final int PERMITS_PER_INTERVAL = 200;
-
   /** A stream with this fraction of a full object to offload needs no permit. */
   private static final int BUSY_SIZE_DIVISOR = 16;
 
   /** One stream's wait for a permit. */
   public final class Request {
     private final StreamTimer timer;
-    private @Nullable PermitQueue queue;
-    private long permitNanos;
+    private @Nullable RequestQueue queue;
+    private boolean isGranted;
     private boolean isQuiet;
 
     private Request(StreamTimer timer) {
@@ -32,19 +33,21 @@ public final class OffloadPacer {
      * time at which they may. A permit stays valid until {@link #reset}.
      */
     public boolean tryAcquirePermit(long byteCount) {
-      isQuiet = byteCount < busyBytes;
+      // Without bundles, a wait would increase the loss of a restore.
+      isQuiet = byteCount < busyBytes && BundleWriter.isEnabled(metadata);
       if (!isQuiet) {
         return true;
       }
       if (queue == null || (queue == idleQueue && byteCount > 0)) {
+        reset();
         queue = byteCount > 0 ? quietQueue : idleQueue;
-        permitNanos = clock.getTimeNanos() + queue.reservePermit(clock.getTimeNanos());
+        queue.addRequest(this);
       }
-      return timer.hasElapsed(permitNanos, /* sinceNanos= */ 0);
+      return isGranted;
     }
 
     public boolean isWaiting() {
-      return queue != null && clock.getTimeNanos() < permitNanos;
+      return queue != null && !isGranted;
     }
 
     /** Returns whether the last {@link #tryAcquirePermit} was refused, and still would be. */
@@ -52,28 +55,68 @@ public final class OffloadPacer {
       return isQuiet && isWaiting();
     }
 
+    /** Gives up the permit, or the position in the queue. */
     public void reset() {
+      if (queue != null) {
+        queue.waitingRequests.remove(this);
+      }
       queue = null;
+      isGranted = false;
+    }
+  }
+
+  /** Only a request that still waits uses a permit. */
+  private final class RequestQueue {
+    final PermitQueue permits;
+    final SequencedSet<Request> waitingRequests = new LinkedHashSet<>();
+
+    RequestQueue(BrokerTuning tuning) {
+      long intervalNanos = tuning.quietObjectInterval().toNanos();
+      int burstCount =
+          Math.clamp(tuning.checkpointInterval().toNanos() / intervalNanos, 1, Integer.MAX_VALUE);
+      this.permits = new PermitQueue(intervalNanos, burstCount, clock.getTimeNanos());
+    }
+
+    void addRequest(Request request) {
+      request.isGranted =
+          waitingRequests.isEmpty() && permits.tryAcquirePermit(clock.getTimeNanos());
+      if (!request.isGranted) {
+        waitingRequests.add(request);
+      }
+    }
+
+    void grantPermits() {
+      while (!waitingRequests.isEmpty() && permits.tryAcquirePermit(clock.getTimeNanos())) {
+        Request request = waitingRequests.removeFirst();
+        request.isGranted = true;
+        request.timer.requestTick();
+      }
     }
   }
 
   private final TickClock clock;
-
+  private final ClusterMetadata metadata;
   private final long busyBytes;
-  private final PermitQueue quietQueue;
+  private final RequestQueue quietQueue;
 
   /** For owners that start without a backlog. They store only markers, and delay no records. */
-  private final PermitQueue idleQueue;
+  private final RequestQueue idleQueue;
 
-  public OffloadPacer(TickClock clock, BrokerTuning tuning) {
+  public OffloadPacer(TickClock clock, BrokerTuning tuning, ClusterMetadata metadata) {
     this.clock = clock;
-    long intervalNanos = tuning.checkpointInterval().toNanos() / PERMITS_PER_INTERVAL;
-    this.quietQueue = new PermitQueue(intervalNanos, PERMITS_PER_INTERVAL, clock.getTimeNanos());
-    this.idleQueue = new PermitQueue(intervalNanos, PERMITS_PER_INTERVAL, clock.getTimeNanos());
+    this.metadata = metadata;
+    this.quietQueue = new RequestQueue(tuning);
+    this.idleQueue = new RequestQueue(tuning);
     this.busyBytes = tuning.checkpointBytes() / BUSY_SIZE_DIVISOR;
   }
 
   public Request createRequest(StreamTimer timer) {
     return new Request(timer);
+  }
+
+  /** Call it at each tick, before those of the streams. */
+  public void grantPermits() {
+    quietQueue.grantPermits();
+    idleQueue.grantPermits();
   }
 }

@@ -34,8 +34,8 @@ public sealed interface ControllerMessage extends Message {
    *     last {@link ReportReachability}.
    * @param unavailableStreamIds the streams that this broker owns as of {@code metadataVersion} and
    *     cannot commit to: the takeover is incomplete, or the quorum is lost
-   * @param blockedStreamIds those of them whose takeover waits only for failed reads of targets, so
-   *     that another owner would wait too
+   * @param blockedStreamIds those of them whose takeover waits only for failed reads of targets or
+   *     for the bundles, so that another owner would wait too
    * @param unreachableBrokerIds the running brokers to which this broker cannot forward appends
    * @param unaffectedStreamIds while the store refuses only the entries of some streams, the other
    *     streams that this broker owns

@@ -1,6 +1,7 @@
 package io.orderbus.broker.owner.mirror;
 
 import io.orderbus.broker.owner.proposal.ChangeProposer;
+import io.orderbus.broker.role.BrokerTuning;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.EntryType;
@@ -19,6 +20,11 @@ final class MirrorOffload {
   private final ChangeProposer proposer;
 
   private long checkpointIndex;
+  private long checkpointNanos;
+
+  /** The arrival of the first entry after {@link #checkpointIndex}, if there is one. */
+  private long nextEntryNanos;
+
   private long objectEndIndex;
   private long objectEndNanos;
   private long bytesSinceObjectEnd;
@@ -36,6 +42,8 @@ final class MirrorOffload {
     this.stream = stream;
     this.proposer = proposer;
     this.checkpointIndex = stream.log().getCheckpointIndex();
+    this.checkpointNanos = stream.broker().clock().getTimeNanos();
+    this.nextEntryNanos = checkpointNanos;
     endObject();
   }
 
@@ -47,10 +55,27 @@ final class MirrorOffload {
     bytesSinceObjectEnd += entry.getLength();
     if (entry.getType() == EntryType.CHECKPOINT) {
       checkpointIndex = entry.getIndex();
+      checkpointNanos = stream.broker().clock().getTimeNanos();
       if (bytesSinceObjectEnd >= stream.broker().tuning().checkpointBytes()) {
         endObject();
       }
+    } else if (entry.getIndex() == checkpointIndex + 1) {
+      nextEntryNanos = stream.broker().clock().getTimeNanos();
     }
+  }
+
+  /**
+   * Returns whether committed entries have waited longer for a checkpoint than those of a stream
+   * that the primary does not pace. No object can hold them yet.
+   */
+  boolean isCheckpointOverdue() {
+    BrokerTuning tuning = stream.broker().tuning();
+    return stream.log().getCommitIndex() > checkpointIndex
+        && stream
+            .timer()
+            .hasElapsed(
+                tuning.checkpointInterval().toNanos() + tuning.getBundleIntervalNanos(),
+                nextEntryNanos);
   }
 
   void endObjectIfDue(boolean needsSpace) {
@@ -102,7 +127,7 @@ final class MirrorOffload {
 
   private void endObject() {
     objectEndIndex = checkpointIndex;
-    objectEndNanos = stream.broker().clock().getTimeNanos();
+    objectEndNanos = checkpointNanos;
     bytesSinceObjectEnd = 0;
   }
 }

@@ -95,6 +95,11 @@ public final class MirrorWriter implements Feed.Listener, StandbyMonitor.Member 
     return offload.getObjectEndIndex();
   }
 
+  /** See {@link MirrorOffload#isCheckpointOverdue}. */
+  public boolean isCheckpointOverdue() {
+    return offload.isCheckpointOverdue();
+  }
+
   /** Returns the size of the entries that were appended since the last call. */
   public long takeAppendedBytes() {
     long byteCount = appendedBytes;

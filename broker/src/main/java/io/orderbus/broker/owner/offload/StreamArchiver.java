@@ -69,9 +69,13 @@ public final class StreamArchiver {
     }
   }
 
-  /** Call it in each tick of a stream that takes appends, after its request for a permit. */
-  public void copyDeferredEntries() {
-    if (!permitRequest.isDeferred()) {
+  /**
+   * Call it in each tick after the takeover, and after the stream's request for a permit.
+   *
+   * @param isDeferredByPrimary whether a mirror's entries wait for the primary's next checkpoint
+   */
+  public void copyDeferredEntries(boolean isDeferredByPrimary) {
+    if (!permitRequest.isDeferred() && !isDeferredByPrimary) {
       return;
     }
     if (tailCopier == null) {
@@ -92,6 +96,7 @@ public final class StreamArchiver {
 
   public void close() {
     stream.broker().scheduler().cancelTask(WorkClass.ARCHIVE_START, startTask);
+    permitRequest.reset();
     maintenance.close();
     if (tailCopier != null) {
       tailCopier.cancelCopy();
@@ -116,8 +121,9 @@ public final class StreamArchiver {
         && stream.timer().hasElapsed(START_DELAY_NANOS, takeoverStartNanos)) {
       stream.broker().scheduler().submitTask(WorkClass.ARCHIVE_START, startTask);
     }
-    // A later owner's descriptor is probably a repetition.
-    boolean mayDescribe = startPermitted || stream.getMetadata().epoch() == 1;
+    // A later owner's descriptor is probably a repetition, but records in bundles need their name.
+    boolean mayDescribe =
+        startPermitted || stream.getMetadata().epoch() == 1 || stream.log().getCommitOffset() > 0;
     if (started || (mayDescribe && !maintenance.isStreamDescribed())) {
       maintenance.update();
     }

@@ -88,6 +88,11 @@ final class ChainSurvey {
             .allMatch(this::isReachable);
   }
 
+  /** Returns whether the log is known to have no entry from {@code index} on. */
+  boolean isKnownEnd(long index) {
+    return knownEnd.filter(end -> index >= end.index()).isPresent();
+  }
+
   /** Forgets the failed reads of an entry that is no longer needed. */
   void clearReadErrors() {
     isTimeoutByFailedReplica.clear();

@@ -38,6 +38,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -61,6 +62,8 @@ public final class LossAssessment implements StreamRole {
   private enum Step {
     SURVEY,
     LISTING,
+    /** Waits for a pass over the bundles. */
+    UNPACKING,
     /** Waits until it may start another upload. */
     WAITING,
     READING,
@@ -105,9 +108,11 @@ public final class LossAssessment implements StreamRole {
    */
   private LogPosition confirmationStart;
 
+  /** The bundles' parts with an entry from this index on are stored as objects. */
+  private long unpackedIndex = Long.MAX_VALUE;
+
   private Optional<ReportedProblem> lostTailProblem = Optional.empty();
   private boolean isCheckpointCopied;
-  private boolean areBundlesUnpacked;
   private @Nullable ArchiveRecovery continuationRecovery;
   private Step step = Step.SURVEY;
   private Cancellable request = Cancellable.NONE;
@@ -134,6 +139,13 @@ public final class LossAssessment implements StreamRole {
 
   public int getStreamId() {
     return stream.getStreamId();
+  }
+
+  /**
+   * Returns whether it waits only for a pass over the bundles, which another broker would repeat.
+   */
+  public boolean isBlockedByBundles() {
+    return step == Step.UNPACKING && stream.broker().bundleUnpacker().isProgressing();
   }
 
   /** Returns whether it waits only for failed reads of targets, as any other broker would. */
@@ -166,27 +178,37 @@ public final class LossAssessment implements StreamRole {
     } else if (step == Step.FINISHED) {
       proposer.propose(new AssessLoss(new Origin(stream.broker().config().clusterId(), end)));
     } else if (step == Step.SURVEY && survey.update()) {
-      step = Step.LISTING;
       listKeys();
     }
   }
 
   private void listKeys() {
-    if (areBundlesUnpacked) {
-      request = stream.broker().archive().listKeys(stream.getStreamId(), end, this::handleKeys);
-    } else {
-      request =
-          stream
-              .broker()
-              .bundleUnpacker()
-              .unpackParts(
-                  stream.getStreamId(),
-                  end.index(),
-                  () -> {
-                    areBundlesUnpacked = true;
+    step = Step.LISTING;
+    request = stream.broker().archive().listKeys(stream.getStreamId(), end, this::handleKeys);
+  }
+
+  /** Stores the parts that neither the targets nor the objects of an earlier attempt have. */
+  private void unpackBundles() {
+    step = Step.UNPACKING;
+    long startIndex = end.index();
+    Set<ObjectKey> storedKeys = Set.copyOf(laterKeys);
+    request =
+        stream
+            .broker()
+            .bundleUnpacker()
+            .unpackParts(
+                stream.getStreamId(),
+                key -> key.end().index() > startIndex && !storedKeys.contains(key),
+                isComplete -> {
+                  if (isComplete) {
+                    unpackedIndex = startIndex;
                     listKeys();
-                  });
-    }
+                  } else {
+                    step = Step.LISTING;
+                    request =
+                        stream.broker().eventLoop().schedule(LISTING_DELAY_NANOS, this::listKeys);
+                  }
+                });
   }
 
   @Override
@@ -300,7 +322,11 @@ public final class LossAssessment implements StreamRole {
       scheduleRead();
     } else {
       survey.clearReadErrors();
-      step = Step.UPLOADING;
+      if (end.index() < unpackedIndex && !survey.isKnownEnd(end.index())) {
+        unpackBundles();
+      } else {
+        step = Step.UPLOADING;
+      }
     }
   }
 
