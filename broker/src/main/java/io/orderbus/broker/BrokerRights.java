@@ -2,7 +2,6 @@ package io.orderbus.broker;
 
 import io.orderbus.broker.follower.PeerPool;
 import io.orderbus.broker.role.BrokerContext;
-import io.orderbus.node.SharedRead;
 import io.orderbus.node.access.AccessPolicy;
 import io.orderbus.node.access.Permission.Right;
 import io.orderbus.protocol.message.ErrorCode;
@@ -11,13 +10,12 @@ import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.message.Result.RightsRead;
 import io.orderbus.protocol.message.RightsCommands.ReadRights;
 import io.orderbus.protocol.message.RightsCommands.StoreRights;
+import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.RightsTable;
 import io.orderbus.protocol.metadata.RightsTable.Revocation;
 import io.orderbus.protocol.metadata.Role;
-import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.Connection;
 import io.orderbus.transport.Link;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -31,7 +29,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A new run's first metadata can be from a controller that lags. So its rights are
  * <em>known</em> only after a linearizable read, or an answer of a broker that knows them. A broker
- * that was cut off asks each broker that it reconnects to before it forwards anything there.
+ * that was cut off asks each broker that it reconnects to before it forwards anything there. It
+ * serves clients only while it also has its {@link RightsLease}.
  */
 final class BrokerRights {
   private static final Logger LOG = LoggerFactory.getLogger(BrokerRights.class);
@@ -39,32 +38,45 @@ final class BrokerRights {
   /** A slow answer must not be lost. The call fails when its connection does. */
   private static final long HANDSHAKE_TIMEOUT_NANOS = TimeUnit.HOURS.toNanos(1);
 
-  // Both are parts of the time in which an endpoint must renew its lease.
-  private static final long QUORUM_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final long REFRESH_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
-
   private final BrokerContext broker;
   private final PeerPool peers;
   private final Runnable onChange;
   private final long peerTimeoutNanos;
-  private final SharedRead<Boolean> refreshes =
-      new SharedRead<>(callback -> new Refresh(callback).start(), succeeded -> !succeeded);
+  private final boolean unrestricted;
+  private final Runnable onServiceChange;
+  private final RightsLease lease;
+  private final ForwardingBrokers forwarders;
   private AccessPolicy filePolicy;
   private AccessPolicy policy;
   private volatile RightsTable stored = RightsTable.NONE;
   private boolean known;
   private boolean reading;
+  private boolean returning;
+  private long metadataRightsVersion;
 
-  /** Runs {@code onChange} after each change of the policy, and when the rights become known. */
-  BrokerRights(BrokerContext broker, PeerPool peers, AccessPolicy filePolicy, Runnable onChange) {
+  /**
+   * Runs {@code onChange} after each change of the policy, and {@code onServiceChange} when {@link
+   * #mayServe} may have changed.
+   */
+  BrokerRights(
+      BrokerContext broker,
+      PeerPool peers,
+      AccessPolicy filePolicy,
+      Runnable onChange,
+      Runnable onServiceChange) {
+    this.onServiceChange = onServiceChange;
     this.broker = broker;
     this.peers = peers;
     this.onChange = onChange;
     this.peerTimeoutNanos = 2 * broker.config().failureTimeout().toNanos();
     this.filePolicy = filePolicy;
     this.policy = filePolicy;
-    this.known = filePolicy.isUnrestricted();
-    if (!known) {
+    this.unrestricted = filePolicy.isUnrestricted();
+    this.known = unrestricted;
+    this.forwarders = new ForwardingBrokers(broker.eventLoop());
+    this.lease = new RightsLease(broker, new LeaseListener());
+    if (!unrestricted) {
+      lease.startRenewals();
       peers.setHandshake(this::readAfterConnect);
     }
   }
@@ -78,13 +90,26 @@ final class BrokerRights {
     return stored;
   }
 
-  boolean areKnown() {
-    return known;
+  /** Returns whether the policy has every confirmed change, as of {@link #checkLease}. */
+  boolean mayServe() {
+    return unrestricted || (known && lease.isHeld());
+  }
+
+  /** Call this before each message of a client. */
+  void checkLease() {
+    lease.checkExpiry();
+  }
+
+  /** Returns whether an open subscription may get an entry now. */
+  boolean mayDeliver() {
+    return unrestricted || lease.hasTimeLeft();
   }
 
   Failure createUnknownRightsFailure() {
     return Failure.createUnavailable(
-        "broker %s has yet to read the clients' rights from a controller quorum or another broker"
+        (known
+                ? "broker %s cannot confirm the clients' rights: it reaches neither a controller quorum nor storage targets in two zones"
+                : "broker %s has yet to read the clients' rights from a controller quorum or another broker")
             .formatted(broker.self().nodeId()));
   }
 
@@ -94,29 +119,44 @@ final class BrokerRights {
   }
 
   void handleMetadataUpdate() {
-    adoptRights(broker.metadata().getRights(), /* isCurrent= */ false);
-    readUnlessKnown();
+    RightsTable rights = broker.metadata().getRights();
+    if (rights.version() > metadataRightsVersion) {
+      metadataRightsVersion = rights.version();
+      adoptRights(rights, /* isCurrent= */ false);
+    }
+    if (!mayServe()) {
+      lease.renewIfDue();
+    }
   }
 
+  /** Asks another broker, since the lease's reads of the controllers may all fail. */
   void readUnlessKnown() {
-    if (known || reading) {
+    if (known || reading || !lease.isHeld()) {
       return;
     }
-    reading = true;
-    broker
-        .controllers()
-        .refreshMetadata(
-            result -> {
-              reading = false;
-              List<Link> links = peers.listConnectedLinks();
-              if (result instanceof Result.ClusterDescribed) {
-                adoptRights(broker.metadata().getRights(), /* isCurrent= */ true);
-              } else if (!links.isEmpty()) {
-                links
-                    .get(broker.eventLoop().getRandom().nextInt(links.size()))
-                    .call(createPeerRead(), peerTimeoutNanos, this::handlePeerResult);
-              }
-            });
+    List<Link> links = peers.listConnectedLinks();
+    if (!links.isEmpty()) {
+      reading = true;
+      links
+          .get(broker.eventLoop().getRandom().nextInt(links.size()))
+          .call(
+              createPeerRead(),
+              peerTimeoutNanos,
+              result -> {
+                reading = false;
+                handlePeerResult(result);
+              });
+    }
+  }
+
+  /** Answers another broker, and records the version with which that forwards. */
+  Result answerPeerRead(Connection sender, ReadRights command) {
+    forwarders.recordRead(sender, command, known ? stored.version() : 0);
+    return readRights(command);
+  }
+
+  void removePeerConnection(Connection connection) {
+    forwarders.removeConnection(connection);
   }
 
   /** Answers {@code command} with the rights that this broker enforces. */
@@ -126,7 +166,10 @@ final class BrokerRights {
             broker.metadata().getVersion(),
             broker.metadata().getFeatureLevel(),
             broker.controllers().getClock().getTimeMicros() / 1000,
-            stored.computeFingerprint() == command.knownFingerprint() ? RightsTable.NONE : stored)
+            stored.computeFingerprint() == command.knownFingerprint()
+                    || stored.version() < command.enforcedVersion()
+                ? RightsTable.NONE
+                : stored)
         : createUnknownRightsFailure();
   }
 
@@ -135,14 +178,9 @@ final class BrokerRights {
    * append through another broker.
    */
   void readRecentRights(ReadRights command, Consumer<Result> callback) {
-    refreshes.readValue(
+    lease.renewLease(
         succeeded ->
-            callback.accept(
-                succeeded
-                    ? readRights(command)
-                    : Failure.createUnavailable(
-                        "broker %s reaches neither a controller quorum nor most brokers"
-                            .formatted(broker.self().nodeId()))));
+            callback.accept(succeeded ? readRights(command) : createUnknownRightsFailure()));
   }
 
   /** Reports whether this broker enforces {@code version}, after asking the others if not. */
@@ -228,7 +266,7 @@ final class BrokerRights {
   }
 
   private ReadRights createPeerRead() {
-    return new ReadRights(stored.computeFingerprint(), /* allowsStale= */ true);
+    return new ReadRights(stored.computeFingerprint(), /* allowsStale= */ true, stored.version());
   }
 
   private void handlePeerResult(Result result) {
@@ -237,15 +275,19 @@ final class BrokerRights {
     }
   }
 
+  @SuppressWarnings("ReferenceEquality") // A merge without a change returns the same instance.
   private void adoptRights(RightsTable rights, boolean isCurrent) {
-    boolean isNewer = rights.version() > stored.version();
-    if (isNewer) {
-      stored = rights;
-      LOG.info("Enforcing the stored rights of version {}", rights.version());
-    }
-    if (isNewer || (isCurrent && !known)) {
-      known |= isCurrent;
+    RightsTable merged = stored.mergeCopy(rights);
+    if (merged != stored) {
+      stored = merged;
+      LOG.info("Enforcing the stored rights of version {}", merged.version());
       updatePolicy();
+      forwarders.requireVersion(merged.version());
+      peers.callAll(createPeerRead(), peerTimeoutNanos, _ -> {});
+    }
+    if (isCurrent && !known) {
+      known = true;
+      onServiceChange.run();
     }
   }
 
@@ -254,50 +296,45 @@ final class BrokerRights {
     onChange.run();
   }
 
-  /** Reads the rights from a controller quorum, or if that takes long, from most brokers. */
-  private final class Refresh {
-    private final Consumer<Boolean> callback;
-    private final List<Cancellable> timers = new ArrayList<>();
-    private int brokerCount = 1;
-    private boolean ended;
-
-    Refresh(Consumer<Boolean> callback) {
-      this.callback = callback;
-    }
-
-    void start() {
-      timers.add(broker.eventLoop().schedule(QUORUM_WAIT_NANOS, this::askPeers));
-      timers.add(broker.eventLoop().schedule(REFRESH_TIMEOUT_NANOS, () -> end(false)));
+  /** The controllers have had {@code stored}, so they have lost the changes that they lack. */
+  private void returnLostChanges() {
+    ClusterMetadata metadata = broker.metadata();
+    if (!returning
+        && metadata.getRights().computeFingerprint() != stored.computeFingerprint()
+        && metadata.getVersion() >= stored.version()
+        && metadata.getFeatureLevel() >= RightsTable.FEATURE_LEVEL
+        && !metadata.getRights().includes(stored)) {
+      returning = true;
+      LOG.warn("Storing the rights of version {} again: the metadata lacks them", stored.version());
       broker
           .controllers()
-          .refreshMetadata(
-              result -> {
-                if (result instanceof Result.ClusterDescribed) {
-                  end(true);
-                }
-              });
+          .call(new StoreRights(metadata.getVersion(), stored), _ -> returning = false);
+    }
+  }
+
+  private final class LeaseListener implements RightsLease.Listener {
+    @Override
+    public RightsTable getStoredRights() {
+      return stored;
     }
 
-    private void askPeers() {
-      for (Link link : peers.listConnectedLinks()) {
-        link.call(createPeerRead(), REFRESH_TIMEOUT_NANOS, this::countAnswer);
-      }
+    @Override
+    public void handleCurrentMetadata() {
+      adoptRights(RightsTable.NONE, /* isCurrent= */ true);
+      returnLostChanges();
     }
 
-    private void countAnswer(Result result) {
-      handlePeerResult(result);
-      if (result instanceof RightsRead
-          && 2 * ++brokerCount > broker.metadata().countNodes(Role.BROKER)) {
-        end(true);
-      }
+    @Override
+    public void handleTargetRights(RightsTable rights) {
+      adoptRights(rights, /* isCurrent= */ false);
     }
 
-    private void end(boolean succeeded) {
-      if (!ended) {
-        ended = true;
-        timers.forEach(Cancellable::cancel);
-        callback.accept(succeeded);
+    @Override
+    public void handleLeaseChange() {
+      if (!lease.isHeld()) {
+        LOG.warn("Serving no client: {}", createUnknownRightsFailure().message());
       }
+      onServiceChange.run();
     }
   }
 }

@@ -29,7 +29,7 @@ import java.util.Optional;
  *
  * <p>A session or subscription can name a stream that this broker does not know yet. If the client
  * has any right, its request is deferred, and checked again when the metadata has the stream. All
- * are deferred until the broker knows the rights.
+ * are deferred while the broker may not serve clients.
  */
 final class ClientAuthorizer {
   private final ClusterMetadata metadata;
@@ -58,7 +58,7 @@ final class ClientAuthorizer {
     }
     boolean startsSession = message instanceof AttachProducer || message instanceof Subscribe;
     // An operator needs the commands that work without a quorum to restore that quorum.
-    if (!rights.areKnown() && !(message instanceof Request(_, ControllerCommand _))) {
+    if (!rights.mayServe() && !(message instanceof Request(_, ControllerCommand _))) {
       if (!startsSession) {
         refuseMessage(connection, message, rights.createUnknownRightsFailure());
       }

@@ -88,7 +88,7 @@ final class ClientRequests {
     RightsTable stored = rights.getStoredRights();
     // A follower forwards nothing until it has the answer.
     if (command.allowsStale() && sender.getPeer().role() == Role.BROKER) {
-      callback.accept(rights.readRights(command));
+      callback.accept(rights.answerPeerRead(sender, command));
       return;
     }
     // An endpoint's lease must not wait behind a flood of commands.

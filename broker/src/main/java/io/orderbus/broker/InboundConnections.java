@@ -79,8 +79,14 @@ final class InboundConnections implements ConnectionHandler {
     this.peer = broker.standby().getPrimary();
     this.pathMonitor = pathMonitor;
     this.eventLoop = broker.eventLoop();
-    this.rights = new BrokerRights(broker, streams.getPeers(), policy, this::handleRightsChange);
-    this.servesSessions = rights.areKnown();
+    this.rights =
+        new BrokerRights(
+            broker,
+            streams.getPeers(),
+            policy,
+            this::handleRightsChange,
+            this::handleServiceChange);
+    this.servesSessions = rights.mayServe();
     this.authorizer = new ClientAuthorizer(eventLoop, metadata, rights);
     long timeoutNanos = broker.config().failureTimeout().toNanos();
     this.registry =
@@ -176,9 +182,19 @@ final class InboundConnections implements ConnectionHandler {
                     () ->
                         client.retainSessions(
                             request -> authorizer.authorizeMessage(connection, request))));
-    if (rights.areKnown() && !servesSessions) {
-      servesSessions = true;
+  }
+
+  /** Without a lease, the sessions and subscriptions move to other brokers, or wait here. */
+  private void handleServiceChange() {
+    if (servesSessions == rights.mayServe()) {
+      return;
+    }
+    servesSessions = rights.mayServe();
+    if (servesSessions) {
       resumeDeferredRequests(metadata.createUpdate(/* baseVersion= */ 0));
+    } else {
+      String reason = rights.createUnknownRightsFailure().message();
+      clients.values().forEach(client -> client.disconnectIfInUse(reason));
     }
   }
 
@@ -191,7 +207,8 @@ final class InboundConnections implements ConnectionHandler {
   public void handleOpen(Connection connection) {
     switch (connection.getPeer().role()) {
       case CLIENT -> {
-        clients.put(connection, registry.addConnection(connection, this::findStream));
+        clients.put(
+            connection, registry.addConnection(connection, this::findStream, rights::mayDeliver));
         announceTerm(connection);
         authorizer
             .findRevocation(connection)
@@ -201,6 +218,13 @@ final class InboundConnections implements ConnectionHandler {
       }
       case BROKER -> {}
       case STORAGE, CONTROLLER -> connection.close("this address belongs to a broker");
+    }
+  }
+
+  @Override
+  public void handleSessionRenewal(Connection connection) {
+    if (clients.containsKey(connection)) {
+      authorizer.findRevocation(connection).ifPresent(connection::close);
     }
   }
 
@@ -222,6 +246,7 @@ final class InboundConnections implements ConnectionHandler {
   }
 
   private void handleClientMessage(Connection connection, Message message) {
+    rights.checkLease();
     if (!authorizer.authorizeMessage(connection, message)) {
       return;
     }
@@ -259,6 +284,7 @@ final class InboundConnections implements ConnectionHandler {
       pathMonitor.removeFollower(connection);
       brokerControlMessages.removeConnection(connection);
       feeds.handleClose(connection);
+      rights.removePeerConnection(connection);
     }
   }
 

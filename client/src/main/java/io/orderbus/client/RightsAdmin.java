@@ -1,5 +1,6 @@
 package io.orderbus.client;
 
+import io.orderbus.protocol.metadata.RightsTable;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -17,7 +18,7 @@ public interface RightsAdmin {
    * A process that enforces the rights itself, such as a Kafka endpoint, may use a result of {@link
    * #pollRightsAsync} for this long after the call. Every change waits for that.
    */
-  Duration LEASE = Duration.ofSeconds(2);
+  Duration LEASE = RightsTable.LEASE;
 
   /** One client's rights, with the patterns of a rights file. */
   record Grants(
@@ -45,8 +46,9 @@ public interface RightsAdmin {
   /**
    * Which nodes enforce a change that is stored.
    *
-   * @param unconfirmedNodeIds those that run, and did not confirm it within the request timeout
-   * @param downNodeIds those that are down or cut off
+   * @param unconfirmedNodeIds those that did not confirm it within the request timeout, and through
+   *     which the old rights may still be in use
+   * @param downNodeIds those that are down or cut off, and serve no client until they have it
    */
   record Confirmation(
       List<String> confirmedNodeIds, List<String> unconfirmedNodeIds, List<String> downNodeIds) {}
@@ -57,8 +59,8 @@ public interface RightsAdmin {
 
   /**
    * Returns the newest rights that this client has seen, after asking one broker for a change. That
-   * broker must reach a controller quorum or most brokers. It returns the same instance while
-   * nothing changes.
+   * broker must reach a controller quorum or storage targets in two zones. It returns the same
+   * instance while nothing changes.
    */
   CompletableFuture<Rights> pollRightsAsync();
 

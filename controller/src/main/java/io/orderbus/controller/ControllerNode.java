@@ -17,6 +17,8 @@ import io.orderbus.node.ClusterClock;
 import io.orderbus.node.Node;
 import io.orderbus.node.NodeConfig;
 import io.orderbus.node.NodeProblems;
+import io.orderbus.node.access.Permission;
+import io.orderbus.node.access.Permissions;
 import io.orderbus.node.access.RoleCheckingNetwork;
 import io.orderbus.node.disk.DataDirectory;
 import io.orderbus.node.disk.Disk;
@@ -28,7 +30,9 @@ import io.orderbus.protocol.health.ClusterReport;
 import io.orderbus.protocol.health.ControllerReport;
 import io.orderbus.protocol.message.Command.AdminCommand;
 import io.orderbus.protocol.message.Command.DescribeCluster;
+import io.orderbus.protocol.message.Command.FinalizeUpgrade;
 import io.orderbus.protocol.message.Command.ObserveCluster;
+import io.orderbus.protocol.message.Command.OperatorCommand;
 import io.orderbus.protocol.message.ControllerMessage;
 import io.orderbus.protocol.message.ControllerMessage.ControllerPayload;
 import io.orderbus.protocol.message.ControllerMessage.CountRun;
@@ -46,6 +50,7 @@ import io.orderbus.protocol.message.ControllerMessage.StreamReport;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.message.Message.Request;
 import io.orderbus.protocol.message.Message.Response;
+import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.Incarnation;
 import io.orderbus.protocol.metadata.NodeInfo;
@@ -101,6 +106,7 @@ public final class ControllerNode implements Node {
   private final TargetLists targetLists = new TargetLists();
   private final Map<Connection, HealthDecoder> healthDecoders = new HashMap<>();
   private final Map<Connection, NodeInfo> runsByConnection = new HashMap<>();
+  private final Map<Connection, Long> metadataVersionsByConnection = new HashMap<>();
   private BiConsumer<String, ControllerMessage> reportListener = (_, _) -> {};
   private boolean healthUpdateDue;
 
@@ -351,6 +357,7 @@ public final class ControllerNode implements Node {
               .formatted(node.role(), node.nodeId(), peer.role(), peer.nodeId()));
     }
     runsByConnection.put(connection, node);
+    metadataVersionsByConnection.put(connection, heartbeat.metadataVersion());
     zoneWitnesses.handleHeartbeat(connection, node);
     publisher.handleHeartbeat(connection, heartbeat);
     monitor.handleNodeVersion(heartbeat.metadataVersion());
@@ -366,6 +373,15 @@ public final class ControllerNode implements Node {
   private boolean isDuplicate(Connection connection) {
     NodeInfo run = runsByConnection.get(connection);
     return run == null ? peerRuns.isIgnored(connection) : duplicates.isDuplicate(run);
+  }
+
+  /** The last heartbeat on a connection has the version with which its broker checks clients. */
+  private boolean hasOutdatedAuthorization(Connection connection, Request request) {
+    return (request.command() instanceof OperatorCommand
+            || request.command() instanceof FinalizeUpgrade)
+        && !(Permissions.getRequired(request) instanceof Permission.Sender)
+        && metadataVersionsByConnection.getOrDefault(connection, Long.MAX_VALUE)
+            < getStoredRights().version();
   }
 
   private void handleNodeMessage(Connection connection, Message message) {
@@ -388,6 +404,12 @@ public final class ControllerNode implements Node {
       case LoadReport report -> planner.handleLoadReport(report);
       case ProposeChange proposal when connection.getPeer().role() == Role.BROKER ->
           proposer.proposeChange(new UpdateStream(proposal));
+      case Request request when hasOutdatedAuthorization(connection, request) ->
+          connection.send(
+              new Response(
+                  request.requestId(),
+                  Result.Failure.createUnavailable(
+                      "the broker lacks the last change of the rights")));
       case Request(long requestId, AdminCommand command) ->
           adminRequests.executeCommand(
               command, result -> connection.send(new Response(requestId, result)));
@@ -485,6 +507,7 @@ public final class ControllerNode implements Node {
       detector.handleClose(connection);
       peerRuns.handleClose(connection);
       runsByConnection.remove(connection);
+      metadataVersionsByConnection.remove(connection);
       reachableTargetIds.remove(connection);
       healthDecoders.remove(connection);
       reportTask.request();

@@ -54,6 +54,7 @@ public final class StorageNode implements Node, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(StorageNode.class);
 
   private final SegmentStore store;
+  private final RightsStore rights;
   private final NodeInfo info;
   private final Cancellable listener;
   private final ControllerClient controllers;
@@ -75,10 +76,13 @@ public final class StorageNode implements Node, AutoCloseable {
     problems.addSource(store::reportCorruption);
     problems.addSource(store::reportSlowSpill);
     this.info = config.createNodeInfo(Role.STORAGE, store.getDiskId(), eventLoop.getRandom());
+    this.rights =
+        new RightsStore(
+            disk, storageConfig.dataDirectory(), eventLoop, metadata, store.getStreamVersion());
     var forwarder = new EntryForwarder(eventLoop, network, metadata);
     this.listener =
         network.listen(
-            config.listen(), new TargetService(eventLoop, store, forwarder, info.bootId()));
+            config.listen(), new TargetService(eventLoop, store, rights, forwarder, info.bootId()));
     this.controllers =
         new ControllerClient(config, eventLoop, network, metadata, new ControllerListener());
     // The controllers confirm a command only after that heartbeat.
@@ -151,7 +155,7 @@ public final class StorageNode implements Node, AutoCloseable {
 
   @Override
   public RightsTable getStoredRights() {
-    return metadata.getRights();
+    return rights.getConfirmedRights();
   }
 
   @Override
@@ -206,6 +210,7 @@ public final class StorageNode implements Node, AutoCloseable {
   public void close() {
     listener.cancel();
     diskProbes.forEach(DiskProbe::close);
+    rights.close();
     store.close();
   }
 
@@ -279,6 +284,7 @@ public final class StorageNode implements Node, AutoCloseable {
 
     @Override
     public void handleMetadataUpdate(MetadataUpdate update) {
+      rights.handleMetadataUpdate();
       store.applyMetadata(update);
       checkDrained();
     }

@@ -10,6 +10,7 @@ import io.orderbus.protocol.message.Command.LocateEntry;
 import io.orderbus.protocol.message.Command.PingTarget;
 import io.orderbus.protocol.message.Command.ProbeTarget;
 import io.orderbus.protocol.message.Command.ReadEntries;
+import io.orderbus.protocol.message.Command.ReadTargetRights;
 import io.orderbus.protocol.message.Command.RecordVersion;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.message.Message.Request;
@@ -51,6 +52,7 @@ final class TargetService implements ConnectionHandler {
   private static final Logger LOG = LoggerFactory.getLogger(TargetService.class);
 
   private final SegmentStore store;
+  private final RightsStore rights;
   private final EntryForwarder forwarder;
   private final WriteCredits credits;
   private final long bootId;
@@ -59,7 +61,13 @@ final class TargetService implements ConnectionHandler {
   private final BatchHeaders batchHeaders = new BatchHeaders();
   private boolean hadSpace = true;
 
-  TargetService(EventLoop eventLoop, SegmentStore store, EntryForwarder forwarder, long bootId) {
+  TargetService(
+      EventLoop eventLoop,
+      SegmentStore store,
+      RightsStore rights,
+      EntryForwarder forwarder,
+      long bootId) {
+    this.rights = rights;
     this.forwarder = forwarder;
     this.store = store;
     this.bootId = bootId;
@@ -129,6 +137,8 @@ final class TargetService implements ConnectionHandler {
                 requestId,
                 new Result.VersionRecorded(store.getDiskId(), store.getStreamVersion())));
       }
+      case Request(long requestId, ReadTargetRights read) ->
+          connection.send(new Response(requestId, rights.readRights(read, store.getDiskId())));
       case Request request -> throw MalformedDataException.createUnexpected(request.command());
       default -> throw MalformedDataException.createUnexpected(message);
     }

@@ -18,6 +18,11 @@ public interface ConnectionHandler {
   /** The peer has answered, but the connection must not be used yet. It may open at any time. */
   default void handleDeferral(Connection connection, String reason) {}
 
+  /**
+   * The peer has proven its identity again, and {@link Connection#getPeerSerialNumber} may differ.
+   */
+  default void handleSessionRenewal(Connection connection) {}
+
   /** The connection is writable again. */
   default void handleWritable(Connection connection) {}
 

@@ -145,6 +145,11 @@ public final class IncarnationCheckingNetwork implements Network {
     }
 
     @Override
+    public void handleSessionRenewal(Connection connection) {
+      delegate.handleSessionRenewal(connection);
+    }
+
+    @Override
     public void handleWritable(Connection connection) {
       delegate.handleWritable(connection);
     }

@@ -224,9 +224,7 @@ public final class Link {
    * It gets {@link ErrorCode#PRECONDITION_FAILED} if the peer's release lacks the command.
    */
   public Cancellable call(Command command, long timeoutNanos, Consumer<Result> callback) {
-    if (connected
-        && getWireVersion() < SchemaVersions.CURRENT
-        && !getConnection().supports(command.getClass())) {
+    if (lacksCommand(command)) {
       var failure =
           new Result.Failure(
               ErrorCode.PRECONDITION_FAILED,
@@ -246,6 +244,13 @@ public final class Link {
       timeout.cancel();
       updateStandby();
     };
+  }
+
+  /** Returns whether the link is connected to a release that lacks {@code command}. */
+  public boolean lacksCommand(Command command) {
+    return connected
+        && getWireVersion() < SchemaVersions.CURRENT
+        && !getConnection().supports(command.getClass());
   }
 
   /** Closes the current connection, so that the link dials again. */

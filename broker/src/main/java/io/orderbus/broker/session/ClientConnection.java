@@ -29,6 +29,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 
@@ -42,6 +43,7 @@ public final class ClientConnection {
   private final ConnectedClient client;
   private final EventLoop eventLoop;
   private final IntFunction<Optional<ServedStream>> streams;
+  private final BooleanSupplier mayDeliver;
   private final MessageBatcher acks;
   private final AppendProgressReporter progress;
   private final FairShareReporter fairShares;
@@ -64,7 +66,9 @@ public final class ClientConnection {
       Connection connection,
       ConnectedClient client,
       EventLoop eventLoop,
-      IntFunction<Optional<ServedStream>> streams) {
+      IntFunction<Optional<ServedStream>> streams,
+      BooleanSupplier mayDeliver) {
+    this.mayDeliver = mayDeliver;
     this.connection = connection;
     this.client = client;
     this.eventLoop = eventLoop;
@@ -137,6 +141,14 @@ public final class ClientConnection {
       if (!filter.test(subscription.getRequest())) {
         unsubscribe(subscription.getRequest().subscriptionId());
       }
+    }
+  }
+
+  /** Ends all sessions and subscriptions at once, and closes the connection if it had any. */
+  public void disconnectIfInUse(String reason) {
+    if (sessions.size() > 0 || !subscriptions.isEmpty()) {
+      retainSessions(_ -> false);
+      disconnect(reason);
     }
   }
 
@@ -296,7 +308,7 @@ public final class ClientConnection {
       return;
     }
     Subscription subscription =
-        new Subscription(connection, client, commitDeliveries, stream, subscribe);
+        new Subscription(connection, client, commitDeliveries, mayDeliver, stream, subscribe);
     subscriptions.put(subscribe.subscriptionId(), subscription);
     subscription.deliver();
     subscription.updateStatus();

@@ -13,6 +13,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
@@ -40,14 +41,18 @@ public final class ClientRegistry {
 
   /**
    * Serves {@code connection}. {@code streams} returns the stream of an id that is in the metadata.
+   * Subscriptions get entries only while {@code mayDeliver}.
    */
   public ClientConnection addConnection(
-      Connection connection, IntFunction<Optional<ServedStream>> streams) {
+      Connection connection,
+      IntFunction<Optional<ServedStream>> streams,
+      BooleanSupplier mayDeliver) {
     ConnectedClient client =
         clients.computeIfAbsent(
             new ClientKey(connection.getPeer().nodeId(), connection.getPeerHost()),
             key -> new ConnectedClient(key, accounts.findAccount(key.name())));
-    ClientConnection added = new ClientConnection(connection, client, eventLoop, streams);
+    ClientConnection added =
+        new ClientConnection(connection, client, eventLoop, streams, mayDeliver);
     client.getConnections().add(added);
     return added;
   }

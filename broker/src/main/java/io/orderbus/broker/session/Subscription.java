@@ -19,6 +19,7 @@ import io.orderbus.protocol.message.ClientMessage.SubscriptionUnreadable;
 import io.orderbus.protocol.statistics.StreamStatistics.Lag;
 import io.orderbus.transport.Connection;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /** Delivers one stream's committed entries to one reader, as far as its credit allows. */
 final class Subscription implements LogCursor.Visitor {
@@ -31,6 +32,7 @@ final class Subscription implements LogCursor.Visitor {
   private final Connection connection;
   private final ConnectedClient client;
   private final CommitDeliveries commitDeliveries;
+  private final BooleanSupplier mayDeliver;
   private final TickClock clock;
   private final ServedStream stream;
   private final StreamClients clients;
@@ -63,11 +65,13 @@ final class Subscription implements LogCursor.Visitor {
       Connection connection,
       ConnectedClient client,
       CommitDeliveries commitDeliveries,
+      BooleanSupplier mayDeliver,
       ServedStream stream,
       Subscribe subscribe) {
     this.connection = connection;
     this.client = client;
     this.commitDeliveries = commitDeliveries;
+    this.mayDeliver = mayDeliver;
     this.clock = stream.getContext().broker().clock();
     this.stream = stream;
     this.clients = stream.getClients();
@@ -309,6 +313,7 @@ final class Subscription implements LogCursor.Visitor {
   }
 
   private boolean hasConnectionCapacity() {
-    return isHandlingCommit ? commitDeliveries.checkCapacity() : connection.isWritable();
+    return mayDeliver.getAsBoolean()
+        && (isHandlingCommit ? commitDeliveries.checkCapacity() : connection.isWritable());
   }
 }

@@ -40,7 +40,8 @@ class ClientConnectionTest {
             eventLoop,
             _ -> {
               throw new UnsupportedOperationException();
-            });
+            },
+            /* mayDeliver= */ () -> true);
     client.sendAck(
         /* streamId= */ 1,
         /* producerEpoch= */ 1,

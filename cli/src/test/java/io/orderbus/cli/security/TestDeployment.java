@@ -44,7 +44,7 @@ public record TestDeployment(Path directory) {
     return new CommandResult(exitCode, output.toString());
   }
 
-  String runSuccessfully(String arguments) {
+  public String runSuccessfully(String arguments) {
     CommandResult result = runCommand(arguments);
     assertThat(result.exitCode).as(result.output).isZero();
     return result.output;

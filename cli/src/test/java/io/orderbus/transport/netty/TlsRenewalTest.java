@@ -2,18 +2,24 @@ package io.orderbus.transport.netty;
 
 import static io.orderbus.transport.netty.SequenceHandler.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.netty.handler.ssl.SslProvider;
 import io.orderbus.cli.security.TestDeployment;
 import io.orderbus.protocol.Address;
+import io.orderbus.protocol.message.Message;
+import io.orderbus.transport.Connection;
 import io.orderbus.transport.ConnectionHandler;
 import io.orderbus.transport.Network;
 import io.orderbus.transport.tls.CredentialStore;
+import io.orderbus.transport.tls.Credentials;
+import io.orderbus.transport.tls.PemFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -95,6 +101,46 @@ class TlsRenewalTest {
         dialer,
         acceptor);
     SequenceHandler.waitForDelivery(dialer, acceptor);
+  }
+
+  @Test
+  void reportsTheCertificateOfTheRenewedSession(@TempDir Path directory) throws Exception {
+    TestDeployment renewed = TestDeployment.create(directory.resolve("venue"), "venue");
+    CredentialStore server = register(CredentialStore.open(renewed.getCredentials("broker-a")));
+    CredentialStore client = register(CredentialStore.open(renewed.getCredentials("admin")));
+    TestRuntime runtime = register(new TestRuntime(SocketDriver.getDefault(), false));
+    long timeoutNanos = TestRuntime.LONG_TIMEOUT.toNanos();
+    Address address = TestRuntime.findFreeAddress();
+    AtomicReference<String> serialNumber = new AtomicReference<>();
+    ConnectionHandler acceptor =
+        new ConnectionHandler() {
+          @Override
+          public void handleOpen(Connection connection) {}
+
+          @Override
+          public void handleMessage(Connection connection, Message message) {}
+
+          @Override
+          public void handleSessionRenewal(Connection connection) {
+            serialNumber.set(connection.getPeerSerialNumber());
+          }
+
+          @Override
+          public void handleClose(Connection connection, String reason, boolean timedOut) {}
+        };
+    RecordingHandler dialer = new RecordingHandler();
+    Network serverNetwork = runtime.runtime.createNetwork(server, NO_LIMITS, timeoutNanos);
+    Network clientNetwork =
+        runtime.runtime.createNetwork(client, new TlsKeyLimits(NEVER, 1, NEVER), timeoutNanos);
+    runtime.runOnLoop(() -> serverNetwork.listen(address, acceptor));
+    runtime.runOnLoop(() -> clientNetwork.connect(address, dialer));
+    dialer.takeOpened();
+
+    renewed.runSuccessfully("certificate renew admin");
+
+    Path file = renewed.getCredentials("admin").resolve(Credentials.CERTIFICATE_FILE);
+    String expected = Credentials.formatSerialNumber(PemFiles.readCertificates(file).getFirst());
+    await().atMost(TestRuntime.LONG_TIMEOUT).until(() -> expected.equals(serialNumber.get()));
   }
 
   @Test

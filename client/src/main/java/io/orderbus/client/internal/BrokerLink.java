@@ -305,6 +305,10 @@ final class BrokerLink {
     link.send(message);
   }
 
+  boolean lacksCommand(Command command) {
+    return link.lacksCommand(command);
+  }
+
   Cancellable call(Command command, long timeoutNanos, Consumer<Result> callback) {
     return link.call(command, timeoutNanos, callback);
   }

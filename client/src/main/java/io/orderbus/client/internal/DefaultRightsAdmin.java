@@ -2,7 +2,6 @@ package io.orderbus.client.internal;
 
 import io.orderbus.client.OrderbusException.Code;
 import io.orderbus.client.RightsAdmin;
-import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.RightsRead;
 import io.orderbus.protocol.message.RightsCommands.ReadRights;
@@ -49,7 +48,7 @@ final class DefaultRightsAdmin implements RightsAdmin {
         operation ->
             operation.call(
                 context.getBrokers()::getBrokers,
-                new ReadRights(polledFingerprint, /* allowsStale= */ true),
+                new ReadRights(polledFingerprint, /* allowsStale= */ true, ReadRights.NO_VERSION),
                 result -> completePoll(operation, result)));
   }
 
@@ -95,10 +94,6 @@ final class DefaultRightsAdmin implements RightsAdmin {
         polledRights = toRights(polledTable);
       }
       operation.complete(polledRights);
-    } else if (result instanceof Result.Failure failure
-        && failure.code() == ErrorCode.PRECONDITION_FAILED) {
-      // The broker has an earlier release, so its cluster stores no rights.
-      operation.complete(polledRights);
     } else {
       operation.fail(result);
     }
@@ -135,7 +130,8 @@ final class DefaultRightsAdmin implements RightsAdmin {
             operation.fail(
                 Code.PRECONDITION_FAILED, "another command has replaced the rights meanwhile");
           } else {
-            new RightsConfirmation(context, operation, read.rights().version()).pollNodes();
+            new RightsConfirmation(context, operation, read.rights().version(), read.featureLevel())
+                .pollNodes();
           }
         });
   }
@@ -143,7 +139,7 @@ final class DefaultRightsAdmin implements RightsAdmin {
   private void readRights(Operation<?> operation, Consumer<RightsRead> callback) {
     operation.call(
         context.getBrokers()::getBrokers,
-        new ReadRights(/* knownFingerprint= */ 0, /* allowsStale= */ false),
+        new ReadRights(/* knownFingerprint= */ 0, /* allowsStale= */ false, ReadRights.NO_VERSION),
         RightsRead.class,
         callback);
   }

@@ -10,6 +10,8 @@ import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.RightsCommands.ConfirmRights;
 import io.orderbus.protocol.metadata.NodeMetadata;
 import io.orderbus.protocol.metadata.NodeStatus;
+import io.orderbus.protocol.metadata.RightsTable;
+import io.orderbus.protocol.metadata.RightsWitnesses;
 import io.orderbus.protocol.metadata.Role;
 import java.util.List;
 import java.util.Map;
@@ -17,9 +19,10 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Waits until each running node reports a version of the rights. It then asks the other brokers
- * directly, since one that is cut off from the controllers can still serve. Last, it waits for the
- * {@link RightsAdmin#LEASE}. These two steps can pass the operation's deadline.
+ * Waits until each running node reports a version of the rights, and no quorum of the {@link
+ * RightsWitnesses} lacks it. It then asks the other brokers directly. Last, it waits for the {@link
+ * RightsAdmin#LEASE}, after which no broker or endpoint serves with an older version. These two
+ * steps can pass the operation's deadline.
  */
 final class RightsConfirmation {
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -34,11 +37,14 @@ final class RightsConfirmation {
   private final ClientContext context;
   private final Operation<Confirmation> operation;
   private final long version;
+  private final int featureLevel;
   private final Map<String, State> statesByNodeId = new TreeMap<>();
   private List<NodeMetadata> nodes = List.of();
   private int pendingBrokerCount;
 
-  RightsConfirmation(ClientContext context, Operation<Confirmation> operation, long version) {
+  RightsConfirmation(
+      ClientContext context, Operation<Confirmation> operation, long version, int featureLevel) {
+    this.featureLevel = featureLevel;
     this.context = context;
     this.operation = operation;
     this.version = version;
@@ -92,6 +98,14 @@ final class RightsConfirmation {
           controller.controllerId(),
           controller.state() == ControllerReport.State.UNREACHABLE);
     }
+    List<NodeMetadata> staleWitnesses =
+        RightsWitnesses.listWitnesses(nodes).stream()
+            .filter(target -> statesByNodeId.get(target.info().nodeId()) != State.CONFIRMED)
+            .toList();
+    if (RightsWitnesses.isQuorum(staleWitnesses)) {
+      staleWitnesses.forEach(
+          target -> statesByNodeId.put(target.info().nodeId(), State.UNCONFIRMED));
+    }
     if (statesByNodeId.containsValue(State.UNCONFIRMED)
         && operation.getRemainingNanos() > 2 * POLL_INTERVAL_NANOS) {
       context.getEventLoop().schedule(POLL_INTERVAL_NANOS, this::pollNodes);
@@ -123,6 +137,9 @@ final class RightsConfirmation {
             result -> {
               if (result instanceof Result.Done) {
                 statesByNodeId.put(nodeId, State.CONFIRMED);
+              } else if (featureLevel < RightsTable.LEASE_FEATURE_LEVEL) {
+                // It may run an earlier release, which serves without a lease.
+                statesByNodeId.put(nodeId, State.UNCONFIRMED);
               }
               finishBrokerRequest();
             });

@@ -102,6 +102,7 @@ public final class Permissions {
       case Command.ProbeTarget _, Command.PingTarget _ -> Sender.BROKER;
       case Command.RecordVersion _, Command.CheckControllerLost _ -> Sender.BROKER;
       case Command.LocateEntry _, Command.ListCopies _, Command.GetWatermark _ -> Sender.BROKER;
+      case Command.ReadTargetRights _ -> Sender.BROKER;
       case Command.FenceSegment _, Command.ReadEntries _ -> Sender.BROKER;
     };
   }

@@ -76,6 +76,11 @@ public final class RoleCheckingNetwork implements Network {
     }
 
     @Override
+    public void handleSessionRenewal(Connection connection) {
+      handler.handleSessionRenewal(connection);
+    }
+
+    @Override
     public void handleWritable(Connection connection) {
       handler.handleWritable(connection);
     }

@@ -354,6 +354,16 @@ public sealed interface Command {
   @TypeId(160)
   record RecordVersion(long expectedVersion, long version) implements TargetCommand {}
 
+  /**
+   * Reads a target's copy of the stored rights. It fails unless the target has {@code diskId}.
+   * Result: {@link Result.RightsRead} without a time, which omits a table below {@code
+   * knownVersion}, or with {@code knownFingerprint}.
+   */
+  @Since(6)
+  @TypeId(124)
+  record ReadTargetRights(long diskId, long knownVersion, long knownFingerprint)
+      implements TargetCommand {}
+
   /** Pins the stream's ownership to {@code brokerId}, or removes the pin if that is empty. */
   @TypeId(40)
   record MoveStream(long baseVersion, int streamId, String brokerId)

@@ -25,11 +25,19 @@ public final class RightsCommands {
    * @param knownFingerprint the result omits a table with this fingerprint, which is its version
    *     plus 31 times the sum of its nonce and 2^32 times its number of revocations
    * @param allowsStale if false, it is a linearizable read. Otherwise a broker answers another at
-   *     once, and a client after it has asked a controller quorum or most brokers.
+   *     once, and a client after it has asked a controller quorum or targets in two zones.
+   * @param enforcedVersion the version with which a broker authorizes what it forwards on this
+   *     connection from now on. The result omits an older table. A client sends -1.
    */
   @Since(5)
   @TypeId(122)
-  public record ReadRights(long knownFingerprint, boolean allowsStale) implements ClientCommand {}
+  public record ReadRights(
+      long knownFingerprint,
+      boolean allowsStale,
+      @Since(value = 6, fallback = "-1") long enforcedVersion)
+      implements ClientCommand {
+    public static final long NO_VERSION = -1;
+  }
 
   /**
    * Makes {@code brokerId}, to which any other broker forwards it, fetch the rights from the other

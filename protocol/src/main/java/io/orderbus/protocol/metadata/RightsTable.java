@@ -1,6 +1,7 @@
 package io.orderbus.protocol.metadata;
 
 import io.orderbus.protocol.Limits;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -21,6 +22,12 @@ public record RightsTable(Grants grants, List<Revocation> revocations, long vers
 
   /** The first feature level at which a cluster stores a table. */
   public static final int FEATURE_LEVEL = 5;
+
+  /** The first feature level at which every broker needs a lease, and targets store the table. */
+  public static final int LEASE_FEATURE_LEVEL = 6;
+
+  /** A broker or endpoint uses a copy for this long after it has asked. A change waits for that. */
+  public static final Duration LEASE = Duration.ofSeconds(2);
 
   /**
    * The rights of all clients.
@@ -97,6 +104,17 @@ public record RightsTable(Grants grants, List<Revocation> revocations, long vers
             .sorted(Revocation.ORDER)
             .toList(),
         newVersion);
+  }
+
+  /**
+   * Merges another copy of the same cluster's table. The later one lacks changes of the earlier one
+   * only after a loss of metadata. Returns this instance if nothing changes.
+   */
+  public RightsTable mergeCopy(RightsTable other) {
+    if (other.version > version) {
+      return other.includes(this) ? other : merge(other, other.version);
+    }
+    return other.version == 0 || includes(other) ? this : merge(other, version);
   }
 
   /** Throws an {@link IllegalArgumentException} for a name, number or size that is not allowed. */

@@ -9,8 +9,10 @@ import io.orderbus.client.RightsAdmin.Confirmation;
 import io.orderbus.client.RightsAdmin.Grants;
 import io.orderbus.node.access.AccessPolicy;
 import io.orderbus.node.access.ClientRights;
+import io.orderbus.protocol.metadata.Role;
 import io.orderbus.simulation.cluster.ClientHost;
 import io.orderbus.simulation.cluster.ClusterConfig;
+import io.orderbus.simulation.cluster.ServerHost;
 import io.orderbus.simulation.cluster.SimulatedCluster;
 import io.orderbus.simulation.scenario.Operator;
 import java.time.Duration;
@@ -66,6 +68,14 @@ record RightsCluster(SimulatedCluster cluster) {
 
   Producer openProducer(ClientHost gateway) {
     return waitForResult(gateway.getClient().openProducerAsync(STREAM, "gateway"));
+  }
+
+  ServerHost findFollower() {
+    String ownerId = cluster.getMetadata().findStream(STREAM).orElseThrow().ownerId();
+    return cluster.getServers(Role.BROKER).stream()
+        .filter(broker -> !broker.getName().equals(ownerId))
+        .findFirst()
+        .orElseThrow();
   }
 
   void verifyGatewayIsDenied() {

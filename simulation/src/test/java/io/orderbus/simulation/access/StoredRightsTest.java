@@ -81,7 +81,7 @@ final class StoredRightsTest {
 
   @Test
   void reachesABrokerThatIsCutOffFromTheControllers() {
-    ServerHost broker = findFollower();
+    ServerHost broker = rights.findFollower();
     cutFromControllers(broker);
     cluster.runFor(Duration.ofSeconds(2));
 
@@ -92,7 +92,7 @@ final class StoredRightsTest {
 
   @Test
   void isolatedBrokerForwardsNothingOfTheGatewayAfterItReturns() {
-    ServerHost broker = findFollower();
+    ServerHost broker = rights.findFollower();
     ClientHost gateway = rights.startClient("gateway");
     // A close needs no lookup, so the broker can forward it at once.
     List<Producer> producers =
@@ -128,7 +128,8 @@ final class StoredRightsTest {
       cluster.runFor(Duration.ofMillis(10));
     }
 
-    assertThatThrownBy(() -> rights.openProducer(gateway)).hasMessageContaining("has no right");
+    assertThatThrownBy(() -> rights.openProducer(gateway))
+        .hasMessageContaining("cannot confirm the clients' rights");
     assertThat(forwardedCommands).isEmpty();
   }
 
@@ -152,7 +153,7 @@ final class StoredRightsTest {
   void pollsTheRightsWithinALeaseWithoutAQuorumAndOneBroker() {
     rights.applyRights(ADMIN);
     cluster.getServers(Role.CONTROLLER).forEach(Host::powerOff);
-    findFollower().powerOff();
+    rights.findFollower().powerOff();
 
     CompletableFuture<RightsAdmin.Rights> poll =
         rights.startAdmin().getRightsAdmin().pollRightsAsync();
@@ -163,7 +164,7 @@ final class StoredRightsTest {
 
   @Test
   void restartedBrokerDoesNotServeWithTheMetadataOfALaggingController() {
-    ServerHost broker = findFollower();
+    ServerHost broker = rights.findFollower();
     ServerHost controller = cluster.getServer("controller-" + broker.getZone());
     ClientHost gateway = rights.startClient("gateway");
     broker.kill();
@@ -184,7 +185,7 @@ final class StoredRightsTest {
   void restartedBrokerGetsTheRightsFromAnotherWithoutAQuorum() {
     rights.applyRights(ADMIN);
     cluster.getServers(Role.CONTROLLER).stream().limit(2).forEach(Host::kill);
-    ServerHost broker = findFollower();
+    ServerHost broker = rights.findFollower();
     broker.kill();
     broker.start();
     cluster.runFor(Duration.ofSeconds(3));
@@ -230,7 +231,7 @@ final class StoredRightsTest {
     var command =
         new StoreRights(cluster.getMetadata().getVersion(), new RightsTable(latest, List.of(), 0));
     var identity = new Identity(cluster.getClusterId(), Role.CLIENT, "admin");
-    new RawConnection(cluster, rights.startClient("admin"), identity, findFollower())
+    new RawConnection(cluster, rights.startClient("admin"), identity, rights.findFollower())
         .send(new Message.Request(1, command));
     cluster.runFor(Duration.ofSeconds(1));
 
@@ -246,8 +247,8 @@ final class StoredRightsTest {
             created ->
                 created.getServers().forEach(each -> each.setWireVersions(new WireVersions(3, 4))));
     assertThatThrownBy(() -> old.applyRights(ADMIN)).hasMessageContaining("earlier release");
-    assertThat(old.waitForResult(old.startAdmin().getRightsAdmin().pollRightsAsync()).changeTime())
-        .isEmpty();
+    assertThatThrownBy(() -> old.waitForResult(old.startAdmin().getRightsAdmin().pollRightsAsync()))
+        .hasMessageContaining("earlier release");
 
     for (ServerHost server : old.cluster().getServers()) {
       server.setWireVersions(WireVersions.CURRENT);
@@ -265,14 +266,6 @@ final class StoredRightsTest {
     old.applyRights(ADMIN);
     old.verifyGatewayIsDenied();
     assertThat(StoredFormats.listFormatsOfSchema(old.cluster(), 5)).isNotEmpty();
-  }
-
-  private ServerHost findFollower() {
-    String ownerId = cluster.getMetadata().findStream(STREAM).orElseThrow().ownerId();
-    return cluster.getServers(Role.BROKER).stream()
-        .filter(broker -> !broker.getName().equals(ownerId))
-        .findFirst()
-        .orElseThrow();
   }
 
   private void cutFromControllers(ServerHost broker) {

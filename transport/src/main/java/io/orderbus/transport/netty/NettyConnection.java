@@ -329,6 +329,12 @@ final class NettyConnection implements Connection, NettySocket.Listener, TlsRene
   }
 
   @Override
+  public void handleAuthentication(TlsSession session) {
+    peerSerialNumber = session.getPeerSerialNumber();
+    handler.handleSessionRenewal(this);
+  }
+
+  @Override
   public void runWhileOpen(Runnable step) {
     if (state == State.OPEN) {
       try {

@@ -29,6 +29,9 @@ final class TlsRenewal {
   interface Host {
     Identity getPeer();
 
+    /** {@code session} has authenticated the peer, and replaces the previous one. */
+    void handleAuthentication(TlsSession session);
+
     void sendFrame(int type, byte[] body);
 
     /** Ends the next write with {@code SESSION_END}, and runs {@code onWritten} after it. */
@@ -192,6 +195,7 @@ final class TlsRenewal {
       } else {
         host.sendFrame(WireFormat.RENEWAL_READY, new byte[0]);
       }
+      host.handleAuthentication(next);
     }
 
     private void switchOutput() {
