@@ -5,7 +5,9 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Inspects and changes the stored positions of {@linkplain ReaderOptions#withName named readers}. A
- * listing needs any right on the stream, and a change the right {@code read}. Thread-safe.
+ * listing needs the right {@code read} or {@code monitor}. A change needs {@code read}, and for a
+ * name of another client also {@code administer}. One that fails with {@code UNAVAILABLE} may have
+ * taken effect. Thread-safe.
  */
 public interface NamedReaders {
   /** Returns the named readers of a stream, ordered by name. */
@@ -21,8 +23,23 @@ public interface NamedReaders {
 
   CompletableFuture<Void> setPositionAsync(String streamName, String readerName, long offset);
 
+  /**
+   * The same for the offset of {@code position}. It fails with {@code DATA_LOST} unless the stream
+   * still has that history.
+   */
+  void setPosition(String streamName, String readerName, ReaderPosition position);
+
+  CompletableFuture<Void> setPositionAsync(
+      String streamName, String readerName, ReaderPosition position);
+
   /** Returns whether the name existed. A running instance can no longer commit. */
   boolean deleteReader(String streamName, String readerName);
 
   CompletableFuture<Boolean> deleteReaderAsync(String streamName, String readerName);
+
+  /**
+   * For a Kafka endpoint, which needs the right {@code monitor}: returns a view that changes only
+   * the groups of the Kafka client {@code clientName}.
+   */
+  NamedReaders forKafkaClient(String clientName);
 }

@@ -59,7 +59,7 @@ class PageDirectoryTest {
             0,
             Collections.nCopies(
                 Limits.MAX_NAMED_READERS_PER_STREAM,
-                new NamedReaderState(row.name(), 0, 0, 0, 0, 0, 0)));
+                new NamedReaderState(row.name(), 0, 0, 0, 0, 0, 0, 1, 1)));
 
     assertThat(Checkpoint.CODEC.encode(checkpoint).readableBytes())
         .isLessThan(Limits.MAX_ENTRY_BYTES - Entry.HEADER_BYTES);

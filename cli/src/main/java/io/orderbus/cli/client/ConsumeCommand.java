@@ -1,16 +1,15 @@
 package io.orderbus.cli.client;
 
 import io.orderbus.client.OrderbusClient;
+import io.orderbus.client.OrderbusException;
 import io.orderbus.client.ReaderOptions;
 import io.orderbus.client.ReaderPosition;
 import io.orderbus.client.ReaderSet;
 import io.orderbus.client.ReaderSet.Order;
 import io.orderbus.client.StreamReader;
+import io.orderbus.protocol.Limits;
 import io.orderbus.server.process.CommandException;
 import io.orderbus.server.process.ExitCode;
-import java.io.BufferedOutputStream;
-import java.io.FileDescriptor;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,7 +23,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -43,7 +45,6 @@ import picocli.CommandLine.Spec;
     footer = "%nExample:%n  ./orderbus consume orders --from 0 --count 3 --local /tmp/bus")
 public final class ConsumeCommand implements Callable<Integer> {
   private static final int MAX_POLL_RECORD_COUNT = 16_384;
-  private static final int BUFFER_BYTES = 256 << 10;
   private static final Duration WATERMARK_INTERVAL = Duration.ofMillis(100);
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(10);
 
@@ -137,6 +138,16 @@ public final class ConsumeCommand implements Callable<Integer> {
 
   @Mixin ClusterOptions cluster;
 
+  private final Supplier<RecordOutput> createOutput;
+
+  public ConsumeCommand() {
+    this(RecordOutput::openStandardOutput);
+  }
+
+  ConsumeCommand(Supplier<RecordOutput> createOutput) {
+    this.createOutput = createOutput;
+  }
+
   @Override
   public Integer call() throws IOException {
     boolean isMerged = streams.size() > 1 || StreamPatterns.isPattern(streams.getFirst());
@@ -152,9 +163,16 @@ public final class ConsumeCommand implements Callable<Integer> {
     if (isMerged || toTime != null) {
       options = options.withWatermarkInterval(WATERMARK_INTERVAL);
     }
-    var output = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), BUFFER_BYTES);
+    RecordOutput output = createOutput.get();
     try (OrderbusClient client = cluster.createClient()) {
       List<String> streamNames = StreamPatterns.findStreams(client, streams);
+      // Each open of a named reader fences its running instance.
+      if (streamNames.size() > Limits.MAX_SUBSCRIPTIONS) {
+        throw new OrderbusException(
+            OrderbusException.Code.LIMIT_EXCEEDED,
+            "consume reads at most %d streams, not %d"
+                .formatted(Limits.MAX_SUBSCRIPTIONS, streamNames.size()));
+      }
       List<ConsumedStream> consumed = new ArrayList<>();
       for (String streamName : streamNames) {
         StreamReader reader = client.openReader(streamName, options);
@@ -168,7 +186,8 @@ public final class ConsumeCommand implements Callable<Integer> {
         if (options.hasRecordMetadata()) {
           printer.printMetadata();
         }
-        consumed.add(new ConsumedStream(reader, printer, events, readerName != null, positionFile));
+        consumed.add(
+            new ConsumedStream(reader, printer, output, events, readerName != null, positionFile));
       }
       if (!consumed.isEmpty()) {
         ReaderSet readers = client.createReaderSet(isMerged ? Order.TIMESTAMP : Order.ARRIVAL);
@@ -227,14 +246,39 @@ public final class ConsumeCommand implements Callable<Integer> {
       ReaderSet readers, List<ConsumedStream> consumed, ReaderMonitor monitor) throws IOException {
     try {
       printRecords(readers, consumed, monitor);
-    } catch (CommandException e) {
+    } catch (CommandException | OrderbusException e) {
+      CompletableFuture<Void> commits = commitFinalPositions(consumed);
       // An idle stream, or a record that the format cannot represent, ends a successful output.
-      if (e.getExitCode() == ExitCode.IDLE || e.getExitCode() == ExitCode.INVALID_INPUT) {
-        consumed.forEach(ConsumedStream::commitFinalPosition);
+      if (e instanceof CommandException end
+          && (end.getExitCode() == ExitCode.IDLE || end.getExitCode() == ExitCode.INVALID_INPUT)) {
+        awaitCommits(commits);
+      } else {
+        // The same cause can fail or delay the commits, and the next run then repeats records.
+        commits
+            .completeOnTimeout(null, ConsumedStream.COMMIT_INTERVAL_NANOS, TimeUnit.NANOSECONDS)
+            .exceptionally(_ -> null)
+            .join();
       }
       throw e;
     }
-    consumed.forEach(ConsumedStream::commitFinalPosition);
+    awaitCommits(commitFinalPositions(consumed));
+  }
+
+  private static CompletableFuture<Void> commitFinalPositions(List<ConsumedStream> consumed)
+      throws IOException {
+    var commits = new CompletableFuture<?>[consumed.size()];
+    for (int index = 0; index < commits.length; index++) {
+      commits[index] = consumed.get(index).commitFinalPosition();
+    }
+    return CompletableFuture.allOf(commits);
+  }
+
+  private static void awaitCommits(CompletableFuture<Void> commits) {
+    try {
+      commits.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof OrderbusException failure ? failure : e;
+    }
   }
 
   private void printRecords(ReaderSet readers, List<ConsumedStream> consumed, ReaderMonitor monitor)

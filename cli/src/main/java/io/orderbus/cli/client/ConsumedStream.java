@@ -1,6 +1,7 @@
 package io.orderbus.cli.client;
 
 import io.orderbus.client.OrderbusException;
+import io.orderbus.client.ReaderPosition;
 import io.orderbus.client.StreamReader;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -9,10 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One stream of a {@code consume} command: whether it has ended, and its saved position. */
 final class ConsumedStream {
-  private static final long COMMIT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  static final long COMMIT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final StreamReader reader;
   private final RecordPrinter printer;
+  private final RecordOutput output;
   private final boolean hasEvents;
   private final boolean isNamed;
   private final @Nullable PositionFile positionFile;
@@ -25,11 +27,13 @@ final class ConsumedStream {
   ConsumedStream(
       StreamReader reader,
       RecordPrinter printer,
+      RecordOutput output,
       boolean hasEvents,
       boolean isNamed,
       @Nullable PositionFile positionFile) {
     this.reader = reader;
     this.printer = printer;
+    this.output = output;
     this.hasEvents = hasEvents;
     this.isNamed = isNamed;
     this.positionFile = positionFile;
@@ -51,7 +55,8 @@ final class ConsumedStream {
     long endOffset = printer.getEndOffset();
     // Events can follow the last record.
     boolean isFinished =
-        reader.getNextOffset() > endOffset
+        printer.hasReachedEnd()
+            || reader.getNextOffset() > endOffset
             || reader.getWatermarkMicros() >= printer.getEndMicros()
             || (reader.getNextOffset() == endOffset
                 && (!hasEvents || reader.getState() == StreamReader.State.CAUGHT_UP));
@@ -63,10 +68,11 @@ final class ConsumedStream {
 
   /** Saves the position after the printed records. Call it once they are flushed. */
   void savePosition() throws IOException {
-    // The printer omits the records from its end on, although the reader has passed them.
-    flushedOffset = Math.min(reader.getNextOffset(), Math.max(printer.getEndOffset(), startOffset));
+    ReaderPosition position = printer.getPosition();
+    flushedOffset = position.offset();
     if (positionFile != null) {
-      positionFile.savePosition(reader.getPosition().withOffset(flushedOffset));
+      output.syncBytes();
+      positionFile.savePosition(position);
     }
     if (isNamed && commit.isDone() && System.nanoTime() - commitNanos >= COMMIT_INTERVAL_NANOS) {
       boolean hasFailed = commit.isCompletedExceptionally();
@@ -76,6 +82,7 @@ final class ConsumedStream {
         throw failure;
       }
       if (hasFailed || flushedOffset > requestedOffset) {
+        output.syncBytes();
         requestedOffset = flushedOffset;
         commitNanos = System.nanoTime();
         commit = reader.commitPositionAsync(flushedOffset);
@@ -83,10 +90,12 @@ final class ConsumedStream {
     }
   }
 
-  /** Waits until a named reader has committed the last saved position. */
-  void commitFinalPosition() {
-    if (isNamed && flushedOffset > startOffset) {
-      reader.commitPosition(flushedOffset);
+  /** Starts a named reader's commit of the last saved position. */
+  CompletableFuture<Void> commitFinalPosition() throws IOException {
+    if (!isNamed || flushedOffset == startOffset) {
+      return CompletableFuture.completedFuture(null);
     }
+    output.syncBytes();
+    return reader.commitPositionAsync(flushedOffset);
   }
 }

@@ -2,6 +2,7 @@ package io.orderbus.cli.client;
 
 import io.orderbus.client.OrderbusException;
 import io.orderbus.client.ProducerEvent;
+import io.orderbus.client.ReaderPosition;
 import io.orderbus.client.RecordHandler;
 import io.orderbus.client.StreamReader;
 import io.orderbus.server.process.CommandException;
@@ -24,12 +25,15 @@ final class RecordPrinter implements RecordHandler {
   private final OutputStream output;
   private final RecordFormat format;
   private final StreamReader reader;
-  private long endOffset;
+  private final long endOffset;
   private long endMicros = Long.MAX_VALUE;
   private String streamField = "";
   private boolean printsMetadata;
   private long recordCount;
   private @Nullable OrderbusException failure;
+
+  /** The reader's position at the first record or event that was omitted, with all later ones. */
+  private @Nullable ReaderPosition endPosition;
 
   /** Prints what {@code reader} delivers, up to the record at {@code endOffset}, exclusive. */
   RecordPrinter(OutputStream output, RecordFormat format, StreamReader reader, long endOffset) {
@@ -62,6 +66,15 @@ final class RecordPrinter implements RecordHandler {
     return endMicros;
   }
 
+  boolean hasReachedEnd() {
+    return endPosition != null;
+  }
+
+  /** Returns the position after the printed records and events. */
+  ReaderPosition getPosition() {
+    return endPosition == null ? reader.getPosition() : endPosition;
+  }
+
   /** Throws the reader's failure, if it has had one. */
   void throwFailure() {
     if (failure != null) {
@@ -81,10 +94,7 @@ final class RecordPrinter implements RecordHandler {
 
   @Override
   public void handleRecord(long offset, long timestampMicros, ByteBuffer payload) {
-    if (timestampMicros >= endMicros) {
-      endOffset = Math.min(endOffset, offset);
-    }
-    if (offset < endOffset) {
+    if (checkBeforeEnd(offset < endOffset, timestampMicros)) {
       byte[] bytes = new byte[payload.remaining()];
       payload.get(payload.position(), bytes);
       switch (format) {
@@ -99,7 +109,7 @@ final class RecordPrinter implements RecordHandler {
 
   @Override
   public void handleProducerEvent(ProducerEvent event) {
-    if (event.offset() <= endOffset && event.timestampMicros() < endMicros) {
+    if (checkBeforeEnd(event.offset() <= endOffset, event.timestampMicros())) {
       // A producer's name needs no escapes.
       String object =
           String.format(
@@ -124,6 +134,14 @@ final class RecordPrinter implements RecordHandler {
     } catch (IOException e) {
       throw createWriteError(e);
     }
+  }
+
+  /** Returns whether to print the current record or event, and otherwise ends the output. */
+  private boolean checkBeforeEnd(boolean isBeforeEndOffset, long timestampMicros) {
+    if (endPosition == null && (!isBeforeEndOffset || timestampMicros >= endMicros)) {
+      endPosition = reader.getPosition();
+    }
+    return endPosition == null;
   }
 
   private void printText(long offset, byte[] payload) {

@@ -8,16 +8,18 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** The members of a {@link ReaderSet}, and its waiting. A subclass chooses the next reader. */
 abstract sealed class AbstractReaderSet implements ReaderSet
     permits ArrivalReaderSet, MergingReaderSet {
-  static final class Member {
+  static final class Member implements ReaderHandle.Poller {
     final ReaderHandle reader;
     final RecordHandler handler;
 
-    /** Whether an {@link ArrivalReaderSet} has it in a queue. */
+    /** Whether the set will examine it without a further signal. */
     final AtomicBoolean queued = new AtomicBoolean();
 
     /** The watermark by which a {@link MergingReaderSet} has ordered it. */
@@ -29,7 +31,20 @@ abstract sealed class AbstractReaderSet implements ReaderSet
       this.reader = reader;
       this.handler = handler;
     }
+
+    @Override
+    public boolean hasStopped() {
+      return removed;
+    }
+
+    /** Stops within the entry if the handler removes the reader. */
+    int pollEntry(int maxRecordCount) {
+      return reader.pollEntry(handler, maxRecordCount, this);
+    }
   }
+
+  /** The members whose readers have had new input. */
+  final Queue<Member> signaledMembers = new ConcurrentLinkedQueue<>();
 
   private final OperationRunner operations;
   private final PollWaiter waiter;
@@ -97,7 +112,11 @@ abstract sealed class AbstractReaderSet implements ReaderSet
   abstract void addMember(Member member);
 
   /** Runs on any thread, when the member's reader has a new entry, watermark or failure. */
-  void handleInput(Member member) {}
+  final void handleInput(Member member) {
+    if (!member.queued.getAndSet(true)) {
+      signaledMembers.add(member);
+    }
+  }
 
   /** Never blocks. */
   abstract int pollMembers(int maxRecordCount);

@@ -2,12 +2,9 @@ package io.orderbus.client.internal;
 
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** Polls the readers that have input in turn, one entry at a time. */
 final class ArrivalReaderSet extends AbstractReaderSet {
-  private final Queue<Member> signaledMembers = new ConcurrentLinkedQueue<>();
-
   /** Confined to the polling thread. */
   private final Queue<Member> readyMembers = new ArrayDeque<>();
 
@@ -18,13 +15,6 @@ final class ArrivalReaderSet extends AbstractReaderSet {
   @Override
   void addMember(Member member) {
     handleInput(member);
-  }
-
-  @Override
-  void handleInput(Member member) {
-    if (!member.queued.getAndSet(true)) {
-      signaledMembers.add(member);
-    }
   }
 
   @Override
@@ -41,7 +31,7 @@ final class ArrivalReaderSet extends AbstractReaderSet {
         if (!member.queued.getAndSet(true)) {
           readyMembers.add(member);
         }
-        recordCount += member.reader.pollEntry(member.handler, maxRecordCount - recordCount);
+        recordCount += member.pollEntry(maxRecordCount - recordCount);
       } else {
         removeIfFailed(member);
       }

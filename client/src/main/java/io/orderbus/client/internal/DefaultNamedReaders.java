@@ -2,7 +2,9 @@ package io.orderbus.client.internal;
 
 import io.orderbus.client.NamedReader;
 import io.orderbus.client.NamedReaders;
+import io.orderbus.client.ReaderPosition;
 import io.orderbus.protocol.Limits;
+import io.orderbus.protocol.message.ReaderCaller;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -11,8 +13,14 @@ import java.util.function.BiConsumer;
 final class DefaultNamedReaders implements NamedReaders {
   private final ClientContext context;
   private final OperationRunner operations;
+  private final ReaderCaller caller;
 
   DefaultNamedReaders(ClientContext context) {
+    this(context, ReaderCaller.NONE);
+  }
+
+  private DefaultNamedReaders(ClientContext context, ReaderCaller caller) {
+    this.caller = caller;
     this.context = context;
     this.operations = context.getOperations();
   }
@@ -41,7 +49,22 @@ final class DefaultNamedReaders implements NamedReaders {
     return submitChange(
         streamName,
         readerName,
-        (operation, requests) -> requests.setPosition(offset, () -> operation.complete(null)));
+        (operation, requests) ->
+            requests.setPosition(requests.createPosition(offset), () -> operation.complete(null)));
+  }
+
+  @Override
+  public void setPosition(String streamName, String readerName, ReaderPosition position) {
+    operations.awaitResult(() -> setPositionAsync(streamName, readerName, position));
+  }
+
+  @Override
+  public CompletableFuture<Void> setPositionAsync(
+      String streamName, String readerName, ReaderPosition position) {
+    return submitChange(
+        streamName,
+        readerName,
+        (operation, requests) -> requests.setPosition(position, () -> operation.complete(null)));
   }
 
   @Override
@@ -55,6 +78,12 @@ final class DefaultNamedReaders implements NamedReaders {
         streamName,
         readerName,
         (operation, requests) -> requests.deleteReader(operation::complete));
+  }
+
+  @Override
+  public NamedReaders forKafkaClient(String clientName) {
+    return new DefaultNamedReaders(
+        context, new ReaderCaller("", false, Limits.checkName("client name", clientName)));
   }
 
   /** A claim names the route's generation, so a cached route may not do. */
@@ -74,6 +103,6 @@ final class DefaultNamedReaders implements NamedReaders {
                         action.accept(
                             operation,
                             new NamedReaderRequests(
-                                context.getEventLoop(), operation, route, readerName))));
+                                context, operation, route, readerName, caller))));
   }
 }

@@ -6,7 +6,9 @@ import java.util.Queue;
 
 /** Polls only the reader with the lowest watermark, since no other has an earlier record. */
 final class MergingReaderSet extends AbstractReaderSet {
-  /** A watermark only rises, so an outdated one is corrected when its member is the first. */
+  /**
+   * A risen watermark is corrected when its member is the first, and a lowered one at its signal.
+   */
   private final Queue<Member> members =
       new PriorityQueue<>(Comparator.comparingLong(member -> member.orderedMicros));
 
@@ -29,6 +31,7 @@ final class MergingReaderSet extends AbstractReaderSet {
 
   @Override
   int pollMembers(int maxRecordCount) {
+    reorderLoweredMembers();
     int recordCount = 0;
     while (recordCount < maxRecordCount && !members.isEmpty()) {
       Member first = members.element();
@@ -43,11 +46,28 @@ final class MergingReaderSet extends AbstractReaderSet {
         first.orderedMicros = watermarkMicros;
         members.add(first);
       } else if (hasRecord) {
-        recordCount += first.reader.pollEntry(first.handler, maxRecordCount - recordCount);
+        recordCount += first.pollEntry(maxRecordCount - recordCount);
       } else if (!removeIfFailed(first)) {
         break;
       }
     }
     return recordCount;
+  }
+
+  /** A reset of a stream's timestamps lowers its watermark. Visits each member at most once. */
+  private void reorderLoweredMembers() {
+    for (int count = members.size(); count > 0 && !signaledMembers.isEmpty(); count--) {
+      Member member = signaledMembers.remove();
+      member.queued.set(false);
+      if (!member.removed) {
+        member.reader.prepareRecord();
+        long watermarkMicros = member.reader.getWatermarkMicros();
+        if (watermarkMicros < member.orderedMicros) {
+          members.remove(member);
+          member.orderedMicros = watermarkMicros;
+          members.add(member);
+        }
+      }
+    }
   }
 }

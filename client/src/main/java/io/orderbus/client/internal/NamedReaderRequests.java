@@ -1,13 +1,15 @@
 package io.orderbus.client.internal;
 
 import io.orderbus.client.NamedReader;
+import io.orderbus.client.OrderbusException.Code;
+import io.orderbus.client.ReaderPosition;
 import io.orderbus.protocol.log.NamedReaderState;
 import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.ErrorCode;
+import io.orderbus.protocol.message.ReaderCaller;
 import io.orderbus.protocol.message.ReaderCommands;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.statistics.ReaderStatistics;
-import io.orderbus.transport.EventLoop;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -17,13 +19,23 @@ import java.util.function.Consumer;
 
 /** The requests of one operation about one named reader. Any failure fails the operation. */
 final class NamedReaderRequests {
-  private final EventLoop eventLoop;
+  private final ClientContext context;
   private final Operation<?> operation;
   private final Route route;
   private final String readerName;
+  private final ReaderCaller caller;
 
-  NamedReaderRequests(EventLoop eventLoop, Operation<?> operation, Route route, String readerName) {
-    this.eventLoop = eventLoop;
+  /** That of the latest listing. */
+  private long listedIndex;
+
+  NamedReaderRequests(
+      ClientContext context,
+      Operation<?> operation,
+      Route route,
+      String readerName,
+      ReaderCaller caller) {
+    this.context = context;
+    this.caller = caller;
     this.operation = operation;
     this.route = route;
     this.readerName = readerName;
@@ -44,12 +56,18 @@ final class NamedReaderRequests {
     requestRows(
         operation,
         route,
-        listed ->
-            callback.accept(
-                listed.readers().stream()
-                    .map(ReaderStatistics::row)
-                    .filter(row -> row.name().equals(readerName))
-                    .findFirst()));
+        listed -> {
+          listedIndex = listed.endIndex();
+          callback.accept(
+              listed.readers().stream()
+                  .map(ReaderStatistics::row)
+                  .filter(row -> row.name().equals(readerName))
+                  .findFirst());
+        });
+  }
+
+  ReaderPosition createPosition(long offset) {
+    return context.createPosition(route, offset);
   }
 
   /**
@@ -59,6 +77,8 @@ final class NamedReaderRequests {
   void claimName(
       Optional<NamedReaderState> row,
       long offset,
+      long startMicros,
+      boolean isFromPosition,
       boolean replacesPosition,
       Consumer<NamedReaderState> callback,
       Runnable onConflict) {
@@ -67,24 +87,39 @@ final class NamedReaderRequests {
             route.getStreamId(),
             readerName,
             row.map(NamedReaderState::readerEpoch).orElse(0L),
-            eventLoop.getRandom().nextLong(),
+            context.getEventLoop().getRandom().nextLong(),
             route.getGeneration(),
             offset,
-            replacesPosition),
+            replacesPosition,
+            startMicros,
+            isFromPosition,
+            listedIndex,
+            caller),
         Result.ReaderClaimed.class,
         claimed -> callback.accept(claimed.row()),
         onConflict);
   }
 
-  void setPosition(long offset, Runnable onDone) {
+  /** It repeats the claim only if {@link RetriedRequest} has ruled out all earlier attempts. */
+  void setPosition(ReaderPosition position, Runnable onDone) {
+    ReaderPosition current = createPosition(position.offset());
+    if (!position.withOffset(position.offset()).equals(current)) {
+      operation.fail(
+          Code.DATA_LOST,
+          "position %s belongs to another history of stream \"%s\" than %s"
+              .formatted(position, route.getStreamName(), current));
+      return;
+    }
     findRow(
         row ->
             claimName(
                 row,
-                offset,
+                position.offset(),
+                position.startMicros(),
+                /* isFromPosition= */ true,
                 /* replacesPosition= */ true,
                 claimed -> onDone.run(),
-                () -> setPosition(offset, onDone)));
+                () -> setPosition(position, onDone)));
   }
 
   /** Passes on whether the reader existed. */
@@ -95,7 +130,7 @@ final class NamedReaderRequests {
                 row ->
                     callConditionally(
                         new ReaderCommands.DeleteReader(
-                            route.getStreamId(), readerName, row.readerEpoch()),
+                            route.getStreamId(), readerName, row.readerEpoch(), caller),
                         Result.Done.class,
                         done -> callback.accept(true),
                         () -> deleteReader(callback)),

@@ -54,6 +54,8 @@ final class ProducerNames {
   /** In the order of access. */
   private final Map<Long, Lookup> lookupsByEpoch = new LinkedHashMap<>(16, 0.75f, true);
 
+  private @Nullable Runnable finalTask;
+
   ProducerNames(
       EventLoop eventLoop,
       Route route,
@@ -80,8 +82,15 @@ final class ProducerNames {
     releaseNamedEntries();
   }
 
+  /** Runs {@code task} once all held entries are passed on, unless a lookup fails first. */
+  void runAfterEntries(Runnable task) {
+    finalTask = task;
+    releaseNamedEntries();
+  }
+
   /** Discards the held entries. */
   void close() {
+    finalTask = null;
     requests.values().forEach(Cancellable::cancel);
     requests.clear();
     unsentLookups.clear();
@@ -138,12 +147,23 @@ final class ProducerNames {
         if (lookup.result instanceof Result.ProducerNamed named) {
           names.add(named.producerName());
         } else {
+          OrderbusException cause = Operation.toException(Objects.requireNonNull(lookup.result));
+          long offset = heldEntries.element().entry.getBaseOffset();
           close();
-          onFailure.accept(Operation.toException(Objects.requireNonNull(lookup.result)));
+          onFailure.accept(
+              new OrderbusException(
+                  cause.getCode(),
+                  "the records of stream \"%s\" from offset %d on cannot be delivered with their metadata: %s"
+                      .formatted(route.getStreamName(), offset, cause.getMessage())));
           return;
         }
       }
       output.accept(Delivery.create(heldEntries.remove().entry, names));
+    }
+    Runnable task = finalTask;
+    if (task != null && heldEntries.isEmpty()) {
+      finalTask = null;
+      task.run();
     }
   }
 }

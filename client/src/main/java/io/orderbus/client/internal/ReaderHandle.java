@@ -11,6 +11,7 @@ import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.log.RecordReader;
 import io.orderbus.protocol.log.TagFilter;
+import io.orderbus.protocol.message.ReaderCaller;
 import io.orderbus.protocol.message.ReaderCommands.CommitReader;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.EndOffset;
@@ -42,6 +43,11 @@ final class ReaderHandle implements StreamReader {
     void stop();
   }
 
+  /** Can end a poll within an entry. */
+  interface Poller {
+    boolean hasStopped();
+  }
+
   private record Failure(Code code, String message) {}
 
   private final EventLoop eventLoop;
@@ -50,6 +56,8 @@ final class ReaderHandle implements StreamReader {
   private final ReaderOptions options;
   private final long readerEpoch;
   private final ReaderPosition startPosition;
+  private final long startMicros;
+  private final KnownResets resets = new KnownResets();
   private final TagFilter tags;
   private final Runnable creditTask;
   private final Runnable closeTask;
@@ -75,6 +83,9 @@ final class ReaderHandle implements StreamReader {
   /** Entries below this index precede the reader's start time, and only advance its position. */
   private volatile long startIndex = Long.MAX_VALUE;
 
+  /** The records below this offset expired before the reader had its first one. */
+  private volatile long movedStartOffset;
+
   // Confined to the polling thread.
   private final RecordReader records = new RecordReader();
   private final RecordReader lookahead = new RecordReader();
@@ -89,13 +100,23 @@ final class ReaderHandle implements StreamReader {
   private long nextOffset;
   private long creditedBytes;
 
-  /** {@code readerEpoch} is that of the claim of a named reader. */
+  /** The index of the latest entry that was taken, whose timestamp is {@link #timestampMicros}. */
+  private long takenIndex;
+
+  /** The base offset of the first entry that has reached the start time. */
+  private long startedOffset = Long.MAX_VALUE;
+
+  /**
+   * {@code readerEpoch} is that of the claim of a named reader. {@code startMicros} is 0 for a
+   * reader without a start time.
+   */
   ReaderHandle(
       ClientContext context,
       Route route,
       ReaderOptions options,
       long readerEpoch,
       LogPosition start,
+      long startMicros,
       Machine machine) {
     this.eventLoop = context.getEventLoop();
     this.operations = context.getOperations();
@@ -104,6 +125,7 @@ final class ReaderHandle implements StreamReader {
     this.options = options;
     this.readerEpoch = readerEpoch;
     this.startPosition = context.createPosition(route, start.offset());
+    this.startMicros = startMicros;
     this.nextOffset = start.offset();
     this.nextIndex = Math.max(1, start.index());
     this.tags = new TagFilter(options.getTags());
@@ -116,7 +138,7 @@ final class ReaderHandle implements StreamReader {
     PollWaiter.checkMaxRecordCount(maxRecordCount);
     int recordCount = 0;
     while (recordCount < maxRecordCount && prepareRecord()) {
-      recordCount += pollEntry(handler, maxRecordCount - recordCount);
+      recordCount += pollEntry(handler, maxRecordCount - recordCount, /* poller= */ null);
     }
     OrderbusException finalFailure = recordCount == 0 ? findFinalFailure() : null;
     if (finalFailure != null) {
@@ -143,7 +165,12 @@ final class ReaderHandle implements StreamReader {
 
   @Override
   public ReaderPosition getPosition() {
-    return startPosition.withOffset(nextOffset);
+    return new ReaderPosition(
+        startPosition.incarnation(),
+        startPosition.streamId(),
+        startPosition.generation(),
+        nextOffset,
+        keepsStartTime(nextOffset) ? startMicros : 0);
   }
 
   @Override
@@ -163,7 +190,14 @@ final class ReaderHandle implements StreamReader {
     }
     long reachedMicros = offset == nextOffset ? Math.max(0, timestampMicros) : 0;
     var commit =
-        new CommitReader(startPosition.streamId(), name, readerEpoch, offset, reachedMicros);
+        new CommitReader(
+            startPosition.streamId(),
+            name,
+            readerEpoch,
+            offset,
+            reachedMicros,
+            keepsStartTime(offset),
+            ReaderCaller.NONE);
     return operations.submit(
         operation ->
             operation.call(
@@ -212,10 +246,14 @@ final class ReaderHandle implements StreamReader {
     if (end != null
         && nextOffset == Math.max(end.endOffset(), startPosition.offset())
         && parkedDelivery.get() == null
-        && (!options.hasProducerEvents() || nextIndex >= end.endIndex())) {
-      watermarkMicros = Math.max(watermarkMicros, end.timestampMicros());
+        && (!options.hasProducerEvents()
+            || nextIndex >= end.endIndex()
+            || nextOffset > end.endOffset())
+        && takenIndex < end.endIndex()) {
+      watermarkMicros = end.timestampMicros(); // It is lower after a reset of the timestamps.
+      return watermarkMicros;
     }
-    return watermarkMicros;
+    return resets.limitWatermark(takenIndex, watermarkMicros);
   }
 
   @Override
@@ -252,11 +290,14 @@ final class ReaderHandle implements StreamReader {
   }
 
   /** Polls what remains of the entry that {@link #prepareRecord} has moved to. */
-  int pollEntry(RecordHandler handler, int maxRecordCount) {
+  int pollEntry(RecordHandler handler, int maxRecordCount, @Nullable Poller poller) {
     int recordCount = 0;
     Delivery delivery = parkedDelivery.getAndSet(null);
     try {
-      while (delivery != null && recordCount < maxRecordCount && !closed) {
+      while (delivery != null
+          && recordCount < maxRecordCount
+          && !closed
+          && (poller == null || !poller.hasStopped())) {
         if (eventIndex < events.size()) {
           handler.handleProducerEvent(events.get(eventIndex));
           eventIndex++;
@@ -328,6 +369,20 @@ final class ReaderHandle implements StreamReader {
     signalInput();
   }
 
+  KnownResets getResets() {
+    return resets;
+  }
+
+  boolean hasFailure() {
+    return failure != null;
+  }
+
+  /** Lets the next poll advance to {@code offset}. For the event loop. */
+  void moveStart(long offset) {
+    movedStartOffset = offset;
+    signalInput();
+  }
+
   /** Passes the entries from {@code index} on to the handler. For the event loop. */
   void startDelivery(long index) {
     startIndex = index;
@@ -358,6 +413,11 @@ final class ReaderHandle implements StreamReader {
     releaseEntriesIfClosed();
   }
 
+  /** Timestamps can decrease after the start, so a later position must not have its time. */
+  private boolean keepsStartTime(long offset) {
+    return startMicros != 0 && offset <= startedOffset;
+  }
+
   private void checkRecordMetadata() {
     if (!options.hasRecordMetadata()) {
       throw new IllegalStateException("the reader lacks ReaderOptions.withRecordMetadata");
@@ -369,8 +429,13 @@ final class ReaderHandle implements StreamReader {
     for (Delivery next = deliveries.poll(); next != null; next = deliveries.poll()) {
       Entry entry = next.entry();
       timestampMicros = entry.getTimestampMicros();
-      watermarkMicros = Math.max(watermarkMicros, timestampMicros);
+      if (entry.getIndex() > 0) {
+        takenIndex = entry.getIndex();
+        watermarkMicros = timestampMicros; // It is lower after a reset of the timestamps.
+      }
       if (entry.getIndex() >= startIndex) {
+        startedOffset = Math.min(startedOffset, entry.getBaseOffset());
+        nextOffset = Math.max(nextOffset, movedStartOffset);
         records.reset(entry, next.body());
         if (options.hasRecordMetadata()) {
           lookahead.reset(entry, next.body());
@@ -381,12 +446,12 @@ final class ReaderHandle implements StreamReader {
         producerNameIndex = -1;
         namedEpoch = 0;
         if (!events.isEmpty() || moveToNextRecord()) {
-          watermarkMicros = timestampMicros; // It is lower after a reset of the timestamps.
           return next;
         }
       }
       finishDelivery(next);
     }
+    nextOffset = Math.max(nextOffset, movedStartOffset);
     return null;
   }
 
@@ -407,7 +472,7 @@ final class ReaderHandle implements StreamReader {
 
   private void finishDelivery(Delivery delivery) {
     Entry entry = delivery.entry();
-    nextOffset = entry.getEndOffset();
+    nextOffset = Math.max(nextOffset, entry.getEndOffset());
     nextIndex = entry.getIndex() + 1;
     long totalBytes = consumedBytes.addAndGet(entry.getLength());
     delivery.release();

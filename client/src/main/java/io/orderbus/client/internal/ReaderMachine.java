@@ -11,6 +11,7 @@ import io.orderbus.protocol.log.RecordReader;
 import io.orderbus.protocol.log.UnreadableRange;
 import io.orderbus.protocol.message.ClientMessage;
 import io.orderbus.protocol.message.ClientMessage.SubscriptionState;
+import io.orderbus.protocol.message.Result.EndOffset;
 import io.orderbus.transport.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -78,6 +79,7 @@ final class ReaderMachine
   private long nextIndex;
 
   private final long startOffset;
+  private final boolean followsRetainedStart;
   private long receivedBytes;
   private int invalidEntryCount;
   private final IdleTimer idleTimer = new IdleTimer();
@@ -95,6 +97,7 @@ final class ReaderMachine
       ReaderOptions options,
       LogPosition start,
       long minTimestampMicros,
+      boolean followsRetainedStart,
       long readerEpoch) {
     context.reserveMemory();
     this.eventLoop = context.getEventLoop();
@@ -103,27 +106,30 @@ final class ReaderMachine
     this.route = route;
     this.options = options;
     this.minTimestampMicros = minTimestampMicros;
+    this.followsRetainedStart = followsRetainedStart;
     this.startOffset = start.offset();
     this.nextOffset = start.offset();
     this.links = new ReaderLinks(route, options.startsAtEnd());
     this.nextIndex = start.index();
     this.selector = new BrokerSelector(context.getEventLoop(), route, this);
     this.deniedSessions = new DeniedSessions(selector, this, eventLoop.getTimeNanos());
-    this.handle = new ReaderHandle(context, route, options, readerEpoch, start, this);
+    this.handle =
+        new ReaderHandle(
+            context, route, options, readerEpoch, start, Math.max(0, minTimestampMicros), this);
     this.names =
         options.hasRecordMetadata()
             ? new ProducerNames(
                 eventLoop,
                 route,
                 handle::addDelivery,
-                error -> fail(error.getCode(), String.valueOf(error.getMessage())))
+                error -> failNow(error.getCode(), String.valueOf(error.getMessage())))
             : null;
     this.watermarks =
         options
             .getWatermarkInterval()
             .map(
                 interval ->
-                    new WatermarkRequests(eventLoop, route, interval.toNanos(), handle::setIdleEnd))
+                    new WatermarkRequests(eventLoop, route, interval.toNanos(), this::handleEnd))
             .orElse(null);
     sessions.addParticipant(this);
     selector.start();
@@ -150,7 +156,14 @@ final class ReaderMachine
   void handleExpired(BrokerLink broker, LogPosition retainedStart) {
     recordEvent();
     Subscription subscription = getSubscription(broker);
-    if (subscription.maySkipExpiredEvents) {
+    if (followsRetainedStart
+        && !handle.hasStartedDelivery()
+        && nextOffset <= retainedStart.offset()) {
+      // The first retained record is now a later one.
+      nextOffset = retainedStart.offset();
+      nextIndex = Math.max(nextIndex, retainedStart.index());
+      handle.moveStart(nextOffset);
+    } else if (subscription.maySkipExpiredEvents) {
       nextIndex = Math.max(nextIndex, retainedStart.index());
     }
     boolean lacksEvents =
@@ -204,6 +217,9 @@ final class ReaderMachine
       nextIndex = entry.getIndex() + 1;
       nextOffset = entry.getEndOffset();
       receivedBytes += entry.getLength();
+      if (entry.getIndex() > 0) {
+        handle.getResets().addEntry(entry.getIndex(), entry.getTimestampMicros());
+      }
       // The time selects only the start: timestamps decrease again at a reset.
       if (!handle.hasStartedDelivery() && isStart(entry)) {
         handle.startDelivery(entry.getIndex());
@@ -276,8 +292,11 @@ final class ReaderMachine
   @Override
   public void handleTick(long nowNanos) {
     if (watermarks != null && selector.isRunning()) {
+      // A full window can hide the reset that would release the record for which a merge waits.
       watermarks.handleTick(
-          nowNanos, nextOffset == tickOffset && nextOffset >= handle.getKnownEndOffset());
+          nowNanos,
+          nextOffset == tickOffset
+              && (nextOffset >= handle.getKnownEndOffset() || getFreeBytes() < CREDIT_STEP_BYTES));
       tickOffset = nextOffset;
     }
     idleTimer.handleTick(nowNanos);
@@ -288,8 +307,9 @@ final class ReaderMachine
       updateTrafficClass(nowNanos);
       selector.updateSessions();
       deniedSessions.restartIfDue(nowNanos, DeniedSessions.IDLE_INTERVAL_NANOS);
-    } else if (selector.isRunning()) {
-      fail(end.code(), end.message());
+    } else if (!handle.hasFailure()) {
+      // No owner of this history is left to answer for the held entries.
+      failNow(end.code(), end.message());
     }
   }
 
@@ -332,19 +352,39 @@ final class ReaderMachine
     subscriptions.forEach(this::grantCredit);
   }
 
+  /** Fails the reader after all that it has received. */
   private void fail(Code code, String message) {
+    stopReceiving();
+    if (names == null) {
+      handle.failAfterEntries(code, message);
+    } else {
+      names.runAfterEntries(() -> handle.failAfterEntries(code, message));
+    }
+  }
+
+  /** The same, but discards the entries that wait for their producers' names. */
+  private void failNow(Code code, String message) {
     stopRequests();
     handle.failAfterEntries(code, message);
   }
 
   private void stopRequests() {
-    selector.stop();
+    stopReceiving();
     if (names != null) {
       names.close();
     }
+  }
+
+  private void stopReceiving() {
+    selector.stop();
     if (watermarks != null) {
       watermarks.close();
     }
+  }
+
+  private void handleEnd(EndOffset end) {
+    handle.getResets().addEnd(end.endIndex(), end.timestampMicros());
+    handle.setIdleEnd(end);
   }
 
   private void addEntry(Entry copy) {

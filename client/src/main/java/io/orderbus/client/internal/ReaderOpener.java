@@ -9,6 +9,7 @@ import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.log.NamedReaderState;
 import io.orderbus.protocol.message.Command;
+import io.orderbus.protocol.message.ReaderCaller;
 import io.orderbus.protocol.message.Result;
 import java.time.Duration;
 import java.time.Instant;
@@ -34,16 +35,33 @@ final class ReaderOpener {
     this.route = route;
     this.options = options;
     this.minTimestampMicros =
-        options.getStartTime().map(ReaderOpener::toMicros).orElse(Long.MIN_VALUE);
+        options
+            .getStartTime()
+            .map(ReaderOpener::toMicros)
+            .or(() -> options.getStartPosition().map(saved -> toMinTimestamp(saved.startMicros())))
+            .orElse(Long.MIN_VALUE);
   }
 
   void start(StreamHistory history) {
-    if (options.getName().isEmpty()) {
-      findStart(history, start -> openReader(start, minTimestampMicros, /* readerEpoch= */ 0));
+    // A claim fences the name's running instance, so nothing may refuse the open after it.
+    if (!context.getSessions().tryReserveReader()) {
+      operation.fail(
+          Code.LIMIT_EXCEEDED,
+          "a client may have at most %d open readers".formatted(Limits.MAX_SUBSCRIPTIONS));
       return;
     }
-    var requests =
-        new NamedReaderRequests(context.getEventLoop(), operation, route, options.getName().get());
+    operation.setFinishHandler(context.getSessions()::releaseReaderReservation);
+    options
+        .getName()
+        .ifPresentOrElse(
+            name ->
+                findName(
+                    new NamedReaderRequests(context, operation, route, name, ReaderCaller.NONE),
+                    history),
+            () -> findStart(history, start -> openAtOptions(start, /* readerEpoch= */ 0)));
+  }
+
+  private void findName(NamedReaderRequests requests, StreamHistory history) {
     requests.findRow(
         row -> {
           if (row.isEmpty()) {
@@ -71,17 +89,22 @@ final class ReaderOpener {
     requests.claimName(
         row,
         start.offset(),
+        Math.max(0, minTimestampMicros),
+        /* isFromPosition= */ options.getStartPosition().isPresent(),
         /* replacesPosition= */ false,
         claimed -> {
           if (row.isEmpty()) {
-            openReader(start, minTimestampMicros, claimed.readerEpoch());
+            openAtOptions(start, claimed.readerEpoch());
           } else {
             // The previous instance can have committed until the claim.
             openReader(
-                LogPosition.atOffset(claimed.offset()), Long.MIN_VALUE, claimed.readerEpoch());
+                LogPosition.atOffset(claimed.offset()),
+                toMinTimestamp(claimed.startMicros()),
+                /* followsRetainedStart= */ false,
+                claimed.readerEpoch());
           }
         },
-        () -> start(history));
+        () -> findName(requests, history));
   }
 
   private void findStart(StreamHistory history, Consumer<LogPosition> callback) {
@@ -109,15 +132,16 @@ final class ReaderOpener {
     }
   }
 
-  private void openReader(LogPosition start, long startMicros, long readerEpoch) {
-    if (!context.getSessions().canAddReader()) {
-      operation.fail(
-          Code.LIMIT_EXCEEDED,
-          "a client may have at most %d open readers".formatted(Limits.MAX_SUBSCRIPTIONS));
-      return;
-    }
+  private void openAtOptions(LogPosition start, long readerEpoch) {
+    openReader(start, minTimestampMicros, options.startsAtFirstRetained(), readerEpoch);
+  }
+
+  private void openReader(
+      LogPosition start, long startMicros, boolean followsRetainedStart, long readerEpoch) {
     StreamReader reader =
-        new ReaderMachine(context, route, options, start, startMicros, readerEpoch).getHandle();
+        new ReaderMachine(
+                context, route, options, start, startMicros, followsRetainedStart, readerEpoch)
+            .getHandle();
     if (!operation.complete(reader)) {
       reader.close();
     }
@@ -139,6 +163,11 @@ final class ReaderOpener {
             route.getStreamName(),
             history.start().offset(),
             history.resumedOffsets());
+  }
+
+  /** A stored start time of 0 means none. */
+  private static long toMinTimestamp(long startMicros) {
+    return startMicros == 0 ? Long.MIN_VALUE : startMicros;
   }
 
   /** Rounds up, and saturates. */

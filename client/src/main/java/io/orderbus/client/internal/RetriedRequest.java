@@ -2,6 +2,7 @@ package io.orderbus.client.internal;
 
 import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.ErrorCode;
+import io.orderbus.protocol.message.ReaderCommands;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.EventLoop;
@@ -213,6 +214,12 @@ final class RetriedRequest implements Cancellable {
   private boolean refusesOnlyOneAttempt(Result.Failure failure) {
     if (command instanceof Command.PromoteStandby) {
       return true;
+    }
+    // The conflicting epoch can be a successor of the one that another attempt has started or
+    // ended.
+    if (command instanceof ReaderCommands.DeleteReader
+        || (command instanceof ReaderCommands.ClaimReader claim && claim.replacesPosition())) {
+      return failure.code() == ErrorCode.PRODUCER_FENCED;
     }
     if (command instanceof Command.OperatorCommand || command instanceof Command.DeleteSnapshot) {
       return failure.code() == ErrorCode.PERMISSION_DENIED;

@@ -69,6 +69,7 @@ final class SessionTable {
   private final QuotaLimit quota = new QuotaLimit();
   private Runnable activityListener = () -> {};
   private int readerCount;
+  private int reservedReaderCount;
   private int lastId;
   private boolean hasUsedCursor;
 
@@ -98,9 +99,19 @@ final class SessionTable {
     return participants.getCount() == 0;
   }
 
-  /** Returns whether one connection could carry another reader, as it must after a failover. */
-  boolean canAddReader() {
-    return readerCount < Limits.MAX_SUBSCRIPTIONS;
+  /**
+   * Counts a pending open, unless one connection could not carry it, as it must after a failover.
+   */
+  boolean tryReserveReader() {
+    if (readerCount + reservedReaderCount >= Limits.MAX_SUBSCRIPTIONS) {
+      return false;
+    }
+    reservedReaderCount++;
+    return true;
+  }
+
+  void releaseReaderReservation() {
+    reservedReaderCount--;
   }
 
   /** See {@link TickSchedule#getRoundNanos}. */

@@ -31,7 +31,10 @@ final class WatermarkRequests {
     this.lastProgressNanos = eventLoop.getTimeNanos();
   }
 
-  /** A request is of no use unless the reader {@code isIdle}: it has got all, and nothing new. */
+  /**
+   * A request is of no use unless the reader {@code isIdle}: it has got nothing new, and has all or
+   * can take no more.
+   */
   void handleTick(long nowNanos, boolean isIdle) {
     if (!isIdle) {
       lastProgressNanos = nowNanos;

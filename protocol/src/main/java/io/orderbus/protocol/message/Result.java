@@ -208,10 +208,12 @@ public sealed interface Result {
    * A stream's named readers, ordered by name.
    *
    * @param generation as in {@link StreamRoute}
+   * @param endIndex the list has the changes of all entries below it
    */
   @Since(4)
   @TypeId(172)
-  record ReadersListed(int generation, List<ReaderStatistics> readers) implements Result {}
+  record ReadersListed(int generation, List<ReaderStatistics> readers, @Since(6) long endIndex)
+      implements Result {}
 
   /** The named reader's row after the claim. */
   @Since(4)

@@ -12,12 +12,14 @@ import io.orderbus.protocol.log.ReaderChange.PutReader;
 import io.orderbus.protocol.log.ReaderChange.RemoveReader;
 import io.orderbus.protocol.message.Command.ReaderCommand;
 import io.orderbus.protocol.message.ErrorCode;
+import io.orderbus.protocol.message.ReaderCaller;
 import io.orderbus.protocol.message.ReaderCommands.ClaimReader;
 import io.orderbus.protocol.message.ReaderCommands.CommitReader;
 import io.orderbus.protocol.message.ReaderCommands.DeleteReader;
 import io.orderbus.protocol.message.ReaderCommands.ListReaders;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.Failure;
+import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.protocol.statistics.ReaderStatistics;
 import io.orderbus.protocol.statistics.StreamStatistics.Lag;
 import java.util.List;
@@ -32,8 +34,14 @@ import org.jspecify.annotations.Nullable;
 public final class NamedReaders {
   private static final int MIN_FEATURE_LEVEL = 4;
 
+  /** From this level on, a row stores its start time and its owner. */
+  private static final int EXTENDED_ROW_LEVEL = 6;
+
   private final StreamContext stream;
   private final Sequencer sequencer;
+
+  /** No reader was deleted from this index on. It is 0 before this owner's first command. */
+  private long deletionEndIndex;
 
   NamedReaders(StreamContext stream, Sequencer sequencer) {
     this.stream = stream;
@@ -51,6 +59,9 @@ public final class NamedReaders {
    * Orders the effect of {@code command}. The result is true once a later barrier has committed.
    */
   Supplier<Result> orderCommand(ReaderCommand command) {
+    if (deletionEndIndex == 0) {
+      deletionEndIndex = sequencer.getNextPosition().index();
+    }
     return switch (command) {
       case ClaimReader claim -> toSupplier(orderClaim(claim));
       case CommitReader commit -> toSupplier(orderCommit(commit));
@@ -61,7 +72,9 @@ public final class NamedReaders {
 
   static Result listReaders(StreamContext stream) {
     return new Result.ReadersListed(
-        stream.getMetadata().getGeneration(), collectStatistics(stream));
+        stream.getMetadata().getGeneration(),
+        collectStatistics(stream),
+        stream.log().getCommitIndex() + 1);
   }
 
   private static Supplier<Result> toSupplier(Result result) {
@@ -77,14 +90,28 @@ public final class NamedReaders {
     if (stream.broker().metadata().getFeatureLevel() < MIN_FEATURE_LEVEL) {
       return Failure.createLevelTooLow("named readers", MIN_FEATURE_LEVEL);
     }
+    boolean isOpen = !claim.replacesPosition();
+    Failure denial = ReaderOwnership.findDenial(row, claim.caller(), isOpen);
+    if (denial != null) {
+      return denial;
+    }
     if (row != null && row.nonce() == claim.nonce()) {
       return new Result.ReaderClaimed(row);
+    }
+    if (claim.generation() != getGeneration()) {
+      return createGenerationFailure(claim.generation());
     }
     if (claim.expectedEpoch() != (row == null ? 0 : row.readerEpoch())) {
       return createFencedFailure(claim.readerName(), row);
     }
-    if (claim.generation() != getGeneration()) {
-      return createGenerationFailure(claim.generation());
+    if (row == null && claim.listedIndex() != 0 && claim.listedIndex() < deletionEndIndex) {
+      return new Failure(
+          ErrorCode.PRODUCER_FENCED,
+          "reader %s can have been deleted since it was listed".formatted(claim.readerName()));
+    }
+    Failure loss = row == null && isOpen ? findLostNameFailure(claim) : null;
+    if (loss != null) {
+      return loss;
     }
     if (row == null && getOrderedRows().getRowCount() >= Limits.MAX_NAMED_READERS_PER_STREAM) {
       return new Failure(
@@ -101,15 +128,55 @@ public final class NamedReaders {
             kept == null ? claim.generation() : kept.generation(),
             kept == null ? claim.offset() : kept.offset(),
             kept == null ? estimateTimestampMicros(claim.offset(), 0) : kept.timestampMicros(),
-            getTimeMicros(stream));
+            getTimeMicros(stream),
+            kept != null ? kept.startMicros() : storesExtendedRows() ? claim.startMicros() : 0,
+            chooseOwnerDigest(row, claim.caller(), isOpen));
     sequencer.appendReaderChange(new PutReader(claimed));
     return new Result.ReaderClaimed(claimed);
   }
 
+  /**
+   * A loss takes the names that were created in the lost entries, and such a name looks new. So a
+   * new name must not start beyond a resumed offset, unless that start means the same in every
+   * history: the first retained record, or a time that has yet to come.
+   */
+  private @Nullable Failure findLostNameFailure(ClaimReader claim) {
+    StreamMetadata metadata = stream.getMetadata();
+    long resumedOffset =
+        metadata.getResumedOffsets().stream().min(Long::compare).orElse(Long.MAX_VALUE);
+    long safeOffset = Math.max(resumedOffset, metadata.getRetainedStart().offset());
+    if (claim.offset() <= safeOffset
+        || claim.isFromPosition()
+        || claim.startMicros() > getTimeMicros(stream)) {
+      return null;
+    }
+    return new Failure(
+        ErrorCode.DATA_LOST,
+        ("stream %s has no reader %s, but a restore, promotion or accepted loss can have removed"
+                + " the name: resumed_offsets=%s. Choose its position with `orderbus reader set`:"
+                + " offset %d skips nothing, and a new reader would start at offset %d")
+            .formatted(
+                metadata.name(),
+                claim.readerName(),
+                metadata.getResumedOffsets(),
+                safeOffset,
+                claim.offset()));
+  }
+
   private Result orderCommit(CommitReader commit) {
+    if (commit.readerEpoch() < stream.getMetadata().getGenerationStartIndex()) {
+      return new Failure(
+          ErrorCode.DATA_LOST,
+          "reader %s was opened before a restore, promotion or accepted loss of stream %s"
+              .formatted(commit.readerName(), stream.getMetadata().name()));
+    }
     NamedReaderState row = getOrderedRows().findRow(commit.readerName());
     if (row == null || row.readerEpoch() != commit.readerEpoch()) {
       return createFencedFailure(commit.readerName(), row);
+    }
+    Failure denial = ReaderOwnership.findDenial(row, commit.caller(), /* isUse= */ true);
+    if (denial != null) {
+      return denial;
     }
     if (row.generation() != getGeneration()) {
       return createGenerationFailure(row.generation());
@@ -124,7 +191,9 @@ public final class NamedReaders {
                   row.generation(),
                   commit.offset(),
                   estimateTimestampMicros(commit.offset(), commit.timestampMicros()),
-                  getTimeMicros(stream))));
+                  getTimeMicros(stream),
+                  commit.keepsStartTime() ? row.startMicros() : 0,
+                  chooseOwnerDigest(row, commit.caller(), /* isUse= */ true))));
     }
     return new Result.Done();
   }
@@ -134,10 +203,24 @@ public final class NamedReaders {
     if (row != null && row.readerEpoch() != delete.readerEpoch()) {
       return createFencedFailure(delete.readerName(), row);
     }
+    Failure denial = ReaderOwnership.findDenial(row, delete.caller(), /* isUse= */ false);
+    if (denial != null) {
+      return denial;
+    }
     if (row != null) {
       sequencer.appendReaderChange(new RemoveReader(row.name()));
+      deletionEndIndex = sequencer.getNextPosition().index();
     }
     return new Result.Done();
+  }
+
+  private boolean storesExtendedRows() {
+    return stream.broker().metadata().getFeatureLevel() >= EXTENDED_ROW_LEVEL;
+  }
+
+  private long chooseOwnerDigest(
+      @Nullable NamedReaderState row, ReaderCaller caller, boolean isUse) {
+    return storesExtendedRows() ? ReaderOwnership.chooseOwnerDigest(row, caller, isUse) : 0;
   }
 
   /** {@code readerMicros} is the timestamp that the reader has reached, or 0. */

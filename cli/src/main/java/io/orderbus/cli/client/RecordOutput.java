@@ -1,0 +1,59 @@
+package io.orderbus.cli.client;
+
+import java.io.BufferedOutputStream;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** The buffered output of {@code consume}, which must be durable before a position passes it. */
+final class RecordOutput extends BufferedOutputStream {
+  /** Makes the flushed bytes durable. */
+  interface Sync {
+    void run() throws IOException;
+  }
+
+  private static final int BUFFER_BYTES = 256 << 10;
+
+  private final Sync sync;
+  private boolean hasUnsyncedBytes;
+
+  RecordOutput(OutputStream destination, Sync sync) {
+    super(destination, BUFFER_BYTES);
+    this.sync = sync;
+  }
+
+  /** A pipe or a terminal cannot be synced. */
+  static RecordOutput openStandardOutput() {
+    boolean isFile = Files.isRegularFile(Path.of("/dev/stdout"));
+    return new RecordOutput(
+        new FileOutputStream(FileDescriptor.out), isFile ? FileDescriptor.out::sync : () -> {});
+  }
+
+  @Override
+  public synchronized void write(int value) throws IOException {
+    hasUnsyncedBytes = true;
+    super.write(value);
+  }
+
+  @Override
+  public synchronized void write(byte[] bytes, int index, int length) throws IOException {
+    hasUnsyncedBytes = true;
+    super.write(bytes, index, length);
+  }
+
+  /** Flushes and syncs all that was written. */
+  void syncBytes() throws IOException {
+    if (hasUnsyncedBytes) {
+      try {
+        flush();
+        sync.run();
+      } catch (IOException e) {
+        throw new IOException("cannot sync standard output: " + e.getMessage(), e);
+      }
+      hasUnsyncedBytes = false;
+    }
+  }
+}
