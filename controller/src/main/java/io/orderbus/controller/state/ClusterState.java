@@ -184,9 +184,6 @@ public final class ClusterState {
    * success is final in a stale state, since a deletion frees a name.
    */
   public Optional<Result> findResult(CreateStream command) {
-    if (!metadata.getTerm().isPrimary()) {
-      return Optional.of(Failure.createStandbyRefusal());
-    }
     Optional<StreamMetadata> existing = metadata.findStream(command.name());
     Optional<Result> created =
         Stream.concat(
@@ -197,6 +194,9 @@ public final class ClusterState {
             .map(StreamCreated::new);
     if (created.isPresent()) {
       return created;
+    }
+    if (!metadata.getTerm().isPrimary()) {
+      return Optional.of(Failure.createStandbyRefusal());
     }
     if (existing.isPresent()) {
       return Optional.of(

@@ -11,6 +11,7 @@ import io.orderbus.protocol.message.StreamChange.EndGeneration;
 import io.orderbus.protocol.message.StreamChange.FollowSnapshots;
 import io.orderbus.protocol.message.StreamChange.MirrorChange;
 import io.orderbus.protocol.message.StreamChange.RestartMirror;
+import io.orderbus.protocol.message.StreamChange.SetOrphaned;
 import io.orderbus.protocol.message.StreamChange.TruncateMirror;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.ClusterTerm;
@@ -23,6 +24,7 @@ import io.orderbus.protocol.metadata.StreamAttribute.GenerationEnd;
 import io.orderbus.protocol.metadata.StreamAttribute.Mirror;
 import io.orderbus.protocol.metadata.StreamAttribute.Mirror.Phase;
 import io.orderbus.protocol.metadata.StreamAttribute.Origins;
+import io.orderbus.protocol.metadata.StreamAttribute.Orphaned;
 import io.orderbus.protocol.metadata.StreamAttribute.PreferredZone;
 import io.orderbus.protocol.metadata.StreamAttribute.RetainedStart;
 import io.orderbus.protocol.metadata.StreamAttribute.Retention;
@@ -133,13 +135,13 @@ final class MirrorTransitions {
       case AdvanceRetainedStart(LogPosition start) ->
           start.index() > stream.getRetainedStart().index()
                   && start.index() <= stream.offloadedIndex()
-                  && stream.getSnapshots().allowsStart(start)
+                  && allowsStart(metadata, stream.getSnapshots(), start)
               ? Optional.of(stream.withAttribute(new RetainedStart(start), version))
               : Optional.empty();
       case RestartMirror(List<Origin> origins, LogPosition start) ->
           start.index() > stream.offloadedIndex()
               ? Optional.of(
-                  removeSnapshotsBefore(stream, start, version)
+                  removeSnapshotsBefore(applyTruncation(stream, version), start, version)
                       .withLog(List.of(), start.index(), start.offset(), version)
                       .withNextEpoch(stream.ownerId(), stream.ownerBootId(), version)
                       .withoutAttribute(StreamAttribute.Gap.class, version)
@@ -164,7 +166,49 @@ final class MirrorTransitions {
               .map(truncation -> truncateMirror(stream, truncation, version));
       case ConfirmHandover confirmation ->
           confirmHandover(metadata.getTerm(), stream, confirmation, version);
+      case SetOrphaned(boolean isOrphaned) ->
+          metadata.getTerm().role() == ClusterRole.STANDBY && isOrphaned != isOrphaned(stream)
+              ? Optional.of(
+                  isOrphaned
+                      ? stream.withAttribute(new Orphaned(), version)
+                      : stream.withoutAttribute(Orphaned.class, version))
+              : Optional.empty();
     };
+  }
+
+  static boolean isOrphaned(StreamMetadata stream) {
+    return stream.findAttribute(Orphaned.class).isPresent();
+  }
+
+  /** Orders a failback's truncation. A restart can store keys of the last of {@code origins}. */
+  static StreamMetadata orderTruncation(
+      ClusterMetadata metadata, StreamMetadata stream, List<Origin> origins, long version) {
+    StreamMetadata ordered = stream.withAttribute(new Truncation(origins), version);
+    if (metadata.getFeatureLevel() < Mirror.COMPARISON_FEATURE_LEVEL) {
+      return ordered;
+    }
+    Mirror old = getMirror(stream);
+    int skipCount = Math.max(old.primarySkipCount(), Origin.countSkips(origins));
+    return ordered.withAttribute(
+        new Mirror(old.settingsVersion(), old.primaryZone(), skipCount, old.phase()), version);
+  }
+
+  /**
+   * The primary admits a snapshot at its start, which the mirror can copy before it has expired.
+   */
+  private static boolean allowsStart(
+      ClusterMetadata metadata, Snapshots snapshots, LogPosition start) {
+    return metadata.getFeatureLevel() < Mirror.COMPARISON_FEATURE_LEVEL
+        ? snapshots.allowsStart(start)
+        : snapshots.committed().stream()
+            .allMatch(snapshot -> start.offset() <= snapshot.upload().offset());
+  }
+
+  private static StreamMetadata applyTruncation(StreamMetadata stream, long version) {
+    return stream
+        .findPendingTruncation()
+        .map(truncation -> truncateMirror(stream, truncation, version))
+        .orElse(stream);
   }
 
   /** The stream has not caught up yet, so it may restart at the primary's retained start. */
@@ -280,12 +324,20 @@ final class MirrorTransitions {
                 new Retention(
                     command.maxAgeMillis(), stream.getRetention().clockMillis(), List.of()),
                 version);
-    if (!zone.equals(old.primaryZone())) {
+    if (isZoneChangeFollowed(metadata, old, zone)) {
       changed =
           metadata.getZones().contains(zone)
               ? changed.withAttribute(new PreferredZone(zone), version)
               : changed.withoutAttribute(PreferredZone.class, version);
     }
     return new Decision.PutStream(changed);
+  }
+
+  /** A change concerns this cluster if it names, or else clears, a zone that this cluster has. */
+  private static boolean isZoneChangeFollowed(ClusterMetadata metadata, Mirror old, String zone) {
+    return !zone.equals(old.primaryZone())
+        && (metadata.getFeatureLevel() < Mirror.COMPARISON_FEATURE_LEVEL
+            || (!old.hasOwnZone()
+                && metadata.getZones().contains(zone.isEmpty() ? old.primaryZone() : zone)));
   }
 }

@@ -165,6 +165,11 @@ final class OperatorTransitions {
     if (decision instanceof Decision.Answer) {
       return decision;
     }
+    if (mayHaveBeenStandbySince(command.baseVersion())) {
+      return Decision.createRefusal(
+          "the cluster's role has changed during this command, so stream \"%s\" was not created"
+              .formatted(name));
+    }
     if (isBudgetExhaustedSince.test(command.baseVersion())) {
       return MetadataBudget.createRefusal(name);
     }
@@ -179,6 +184,14 @@ final class OperatorTransitions {
     return metadata.getStreams().size() + deletedNames.size() >= streamLimit
         ? new Decision.Answer(createStreamLimitFailure(name, streamLimit))
         : decision;
+  }
+
+  /** A creation without a base version is exempt, since every term follows version 0. */
+  private boolean mayHaveBeenStandbySince(long baseVersion) {
+    return metadata.getFeatureLevel() >= StreamAttribute.Mirror.COMPARISON_FEATURE_LEVEL
+        && metadata.getTerm().number() > 0
+        && baseVersion > 0
+        && baseVersion < metadata.getTerm().version();
   }
 
   private Decision changeStreamInOrder(
@@ -210,6 +223,13 @@ final class OperatorTransitions {
     return switch (command) {
       case MoveStream move -> moveStream(stream, move, version);
       case SetPreferredZone prefer -> setPreferredZone(stream, prefer.zone(), version);
+      // An earlier copy of the change can have taken effect while the cluster was the primary.
+      case SnapshotChange change
+          when stream.isMirror()
+              && Decision.DONE.equals(SnapshotTransitions.decideChange(stream, change, version)) ->
+          Decision.DONE;
+      case DeleteStream delete when MirrorTransitions.isOrphaned(stream) ->
+          startDeletion(stream, delete.deleteObjects(), version);
       case DeleteStream _, SetRetention _, SnapshotChange _ when stream.isMirror() ->
           new Decision.Answer(Result.Failure.createStandbyRefusal());
       case DeleteStream delete -> startDeletion(stream, delete.deleteObjects(), version);

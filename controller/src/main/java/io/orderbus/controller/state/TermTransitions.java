@@ -140,6 +140,16 @@ record TermTransitions(ClusterMetadata metadata, long incarnation, int lastStrea
     if (term.version() > command.baseVersion()) {
       return Decision.createRefusal("the cluster's term has changed during this command");
     }
+    List<String> orphanedNames =
+        metadata.getStreams().stream()
+            .filter(stream -> MirrorTransitions.isOrphaned(stream) && !stream.isDeleting())
+            .map(StreamMetadata::name)
+            .toList();
+    if (!orphanedNames.isEmpty()) {
+      return Decision.createRefusal(
+          "the primary has lost stream \"%s\" from its metadata, and may have another stream of that name (1 of %d such streams). Read what you need, and then run here: orderbus stream delete STREAM"
+              .formatted(orphanedNames.getFirst(), orphanedNames.size()));
+    }
     return new PutTerm(
         startHistory(
                 term.withRole(term.number() + 2, ClusterRole.PROMOTED, version),
@@ -196,7 +206,7 @@ record TermTransitions(ClusterMetadata metadata, long incarnation, int lastStrea
         ? stream
             .withNextEpoch("", 0, version)
             .withAttribute(new Deleting(/* deleteObjects= */ true), version)
-        : stream.withAttribute(new Truncation(origins), version);
+        : MirrorTransitions.orderTruncation(metadata, stream, origins, version);
   }
 
   private StreamMetadata grantNextEpoch(StreamMetadata stream) {

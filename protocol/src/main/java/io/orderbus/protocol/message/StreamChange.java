@@ -157,7 +157,8 @@ public sealed interface StreamChange {
   record AdvanceRetainedStart(LogPosition start) implements MirrorChange {}
 
   /**
-   * Expires all entries, empties the chain, and grants the next epoch to the same owner.
+   * Expires all entries, empties the chain, and grants the next epoch to the same owner. It also
+   * applies a pending truncation.
    *
    * @param start the primary's retained start, a checkpoint that the object store has. Requires
    *     that it is above the watermark.
@@ -199,6 +200,11 @@ public sealed interface StreamChange {
   @Since(4)
   @TypeId(249)
   record TruncateMirror() implements MirrorChange {}
+
+  /** Adds or removes {@link StreamAttribute.Orphaned}. Requires that the cluster is a standby. */
+  @Since(6)
+  @TypeId(250)
+  record SetOrphaned(boolean isOrphaned) implements MirrorChange {}
 
   /** Adds the primary's new snapshots as uploads, and removes what it has removed. */
   @Since(4)

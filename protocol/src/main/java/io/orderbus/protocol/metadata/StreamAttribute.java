@@ -225,6 +225,13 @@ public sealed interface StreamAttribute {
   @TypeId(241)
   record Mirror(long settingsVersion, String primaryZone, int primarySkipCount, Phase phase)
       implements StreamAttribute {
+    /**
+     * From this feature level on, a mirror can be {@link Orphaned}, restart during a failback,
+     * adopt a start at the offset of a snapshot, and keep its preferred zone. The controllers'
+     * decisions at a lower level are those of earlier releases.
+     */
+    public static final int COMPARISON_FEATURE_LEVEL = 6;
+
     /** Decides what happens when the next entry has expired in the primary. */
     public enum Phase {
       /** The copy has not caught up yet. It restarts at the primary's retained start. */
@@ -233,6 +240,14 @@ public sealed interface StreamAttribute {
       FOLLOWING,
       /** The copy has stopped, until an operator lets it skip the expired records. */
       EXPIRED
+    }
+
+    /**
+     * Returns whether {@code primaryZone} is still this cluster's own preference, from its time as
+     * the primary. The new primary's is then no change.
+     */
+    public boolean hasOwnZone() {
+      return settingsVersion == 0 && !primaryZone.isEmpty();
     }
 
     public Mirror withPhase(Phase newPhase) {
@@ -251,6 +266,14 @@ public sealed interface StreamAttribute {
       return origins.get(origins.size() - 1).end();
     }
   }
+
+  /**
+   * The primary has lost this mirror's stream from its metadata. An operator may delete the mirror,
+   * and the cluster cannot be promoted before that.
+   */
+  @Since(6)
+  @TypeId(251)
+  record Orphaned() implements StreamAttribute {}
 
   /** The mirror has all that its primary had when that offered the term {@code termNumber}. */
   @Since(4)
