@@ -293,6 +293,10 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [A failback could discard records that it had not exported](failback-without-export.md)
 - [The sweep deleted the bundles of lost streams](bundles-of-lost-streams.md)
 - [The Kafka endpoint fences no earlier epoch](kafka-epoch-not-fenced.md)
+- [After an outage, librdkafka stored records twice, or failed for good](outage-duplicates-idempotent-records.md)
+- [A repeated Kafka batch got other records' offsets](duplicate-gets-wrong-offsets.md)
+- [A new Kafka batch was acknowledged as a duplicate](different-batch-acknowledged-as-duplicate.md)
+- [Closed Kafka producers locked gateways out of a stream](closed-kafka-producers-block-gateways.md)
 - [`verify` called a bucket with a corrupt bundle intact](corrupt-bundle-called-intact.md)
 - [An empty standby poses as a primary](empty-standby-poses-as-primary.md)
 - [A standby's feed stays at the wrong broker](feed-at-reused-address.md)

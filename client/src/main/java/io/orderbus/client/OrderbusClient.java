@@ -1,5 +1,6 @@
 package io.orderbus.client;
 
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -94,6 +95,18 @@ public interface OrderbusClient extends AutoCloseable {
   AppendResult.Outcome getAppendOutcome(WriteId writeId);
 
   CompletableFuture<AppendResult.Outcome> getAppendOutcomeAsync(WriteId writeId);
+
+  /**
+   * Returns the offset of the producer's record with {@code sequence}, if the records of {@code
+   * batch} were committed together from there on, in any epoch. Returns empty if other records have
+   * those sequences. It compares their CRC32C, and needs the producer's append right. Fails with
+   * {@code INVALID_ARGUMENT} unless the sequence is committed.
+   */
+  OptionalLong findBatchOffset(
+      String streamName, String producerName, long sequence, RecordBatch batch);
+
+  CompletableFuture<OptionalLong> findBatchOffsetAsync(
+      String streamName, String producerName, long sequence, RecordBatch batch);
 
   /**
    * Returns whether {@code producerEpoch}, from {@link StreamReader#getCurrentProducerEpoch},

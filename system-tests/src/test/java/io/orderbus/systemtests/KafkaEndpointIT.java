@@ -9,18 +9,13 @@ import io.orderbus.client.NamedReader;
 import io.orderbus.client.OrderbusClient;
 import io.orderbus.client.Producer;
 import io.orderbus.client.StreamReader;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.Socket;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -37,20 +32,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
-import org.apache.kafka.common.message.ProduceRequestData;
-import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
-import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
-import org.apache.kafka.common.message.ProduceResponseData;
-import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
-import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.protocol.ByteBufferAccessor;
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.SimpleRecord;
-import org.apache.kafka.common.requests.RequestHeader;
-import org.apache.kafka.common.requests.RequestUtils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -66,6 +48,8 @@ class KafkaEndpointIT {
   private static int basePort;
   private static String bootstrap;
   private static final KafkaEndpoint[] endpoints = new KafkaEndpoint[2];
+
+  private static final List<KafkaConnection> connections = new ArrayList<>();
 
   @BeforeAll
   static void startCluster() throws IOException {
@@ -84,6 +68,9 @@ class KafkaEndpointIT {
 
   @AfterAll
   static void stopCluster() throws IOException {
+    for (KafkaConnection connection : connections) {
+      connection.close();
+    }
     Stream.of(endpoints).filter(Objects::nonNull).forEach(KafkaEndpoint::close);
     client.close();
     cluster.close();
@@ -205,8 +192,8 @@ class KafkaEndpointIT {
     // The first endpoint has counted only 5 records.
     assertThat(sendBatch(0, 9, 1)).isEqualTo("NONE 9");
     assertThat(sendBatch(0, 5, 4)).isEqualTo("NONE 5");
-    assertThat(sendBatch(0, 0, 3)).isEqualTo("DUPLICATE_SEQUENCE_NUMBER -1");
-    assertThat(sendBatch(0, 11, 1)).isEqualTo("OUT_OF_ORDER_SEQUENCE_NUMBER -1");
+    assertThat(sendBatch(0, 0, 3)).isEqualTo("NONE 0");
+    assertThat(sendBatch(0, 11, 1)).isEqualTo("NOT_ENOUGH_REPLICAS -1");
     assertThat(sendBatch(0, 9, 2)).isEqualTo("OUT_OF_ORDER_SEQUENCE_NUMBER -1");
     assertThat(client.getEndOffset("repeats")).isEqualTo(10);
   }
@@ -227,12 +214,12 @@ class KafkaEndpointIT {
   void sequencesRestartInEachEpochAtAnyEndpoint() throws IOException {
     createTopic("restarts");
     assertThat(sendBatch(0, "restarts", 0, 0, 3)).isEqualTo("NONE 0");
-    assertThat(sendBatch(1, "restarts", 2, 3, 1)).isEqualTo("OUT_OF_ORDER_SEQUENCE_NUMBER -1");
+    assertThat(sendBatch(1, "restarts", 2, 3, 1)).isEqualTo("NOT_ENOUGH_REPLICAS -1");
     assertThat(sendBatch(1, "restarts", 2, 0, 2)).isEqualTo("NONE 3");
     // The first endpoint may still take its own producer for open.
     assertThat(sendBatch(0, "restarts", 0, 3, 1)).endsWith(" -1");
     assertThat(sendBatch(0, "restarts", 0, 3, 1)).isEqualTo("INVALID_PRODUCER_EPOCH -1");
-    assertThat(sendBatch(0, "restarts", 2, 0, 2)).isEqualTo("DUPLICATE_SEQUENCE_NUMBER -1");
+    assertThat(sendBatch(0, "restarts", 2, 0, 2)).isEqualTo("NONE 3");
     assertThat(sendBatch(0, "restarts", 2, 2, 1)).isEqualTo("NONE 5");
     assertThat(client.getEndOffset("restarts")).isEqualTo(6);
   }
@@ -330,9 +317,7 @@ class KafkaEndpointIT {
                   .toList());
       for (int index = 0; index < results.size(); index++) {
         RecordMetadata result = results.get(index).get();
-        assertThat(!result.hasOffset() || result.offset() == index)
-            .as("record %d: %s", index, result)
-            .isTrue();
+        assertThat(result.offset()).isEqualTo(index);
       }
     }
   }
@@ -391,34 +376,10 @@ class KafkaEndpointIT {
   private static String sendBatch(
       int endpointIndex, String topic, int epoch, int sequence, int recordCount)
       throws IOException {
-    var records = new SimpleRecord[recordCount];
-    Arrays.fill(records, new SimpleRecord(new byte[1]));
-    var request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(60_000);
-    var partition =
-        new PartitionProduceData()
-            .setRecords(
-                MemoryRecords.withIdempotentRecords(
-                    Compression.NONE, 77, (short) epoch, sequence, records));
-    request
-        .topicData()
-        .add(new TopicProduceData().setName(topic).setPartitionData(List.of(partition)));
-    var header = new RequestHeader(ApiKeys.PRODUCE, (short) 8, "test", 1);
-    ByteBuffer frame =
-        RequestUtils.serialize(header.data(), header.headerVersion(), request, header.apiVersion());
-    try (var socket = new Socket(InetAddress.getLoopbackAddress(), basePort + endpointIndex)) {
-      var output = new DataOutputStream(socket.getOutputStream());
-      output.writeInt(frame.remaining());
-      output.write(frame.array(), frame.arrayOffset(), frame.remaining());
-      var input = new DataInputStream(socket.getInputStream());
-      ByteBuffer body = ByteBuffer.wrap(input.readNBytes(input.readInt())).position(Integer.BYTES);
-      PartitionProduceResponse response =
-          new ProduceResponseData(new ByteBufferAccessor(body), header.apiVersion())
-              .responses()
-              .iterator()
-              .next()
-              .partitionResponses()
-              .getFirst();
-      return Errors.forCode(response.errorCode()) + " " + response.baseOffset();
-    }
+    // The connection stays open, so that its endpoint keeps the producer.
+    var connection = new KafkaConnection(basePort + endpointIndex);
+    connections.add(connection);
+    return connection.sendBatch(
+        topic, epoch, sequence, Collections.nCopies(recordCount, "x").toArray(String[]::new));
   }
 }

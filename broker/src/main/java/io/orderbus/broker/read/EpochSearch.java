@@ -9,6 +9,7 @@ import io.orderbus.transport.Cancellable;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EpochSearch implements Cancellable {
   private final LogReader reader;
-  private final long producerEpoch;
+  private final Predicate<EpochSummary> isAtOrBeforeTarget;
+  private final Predicate<EpochSummary> isTarget;
   private final Consumer<Optional<EpochSummary>> callback;
   private final Runnable onExpired;
   private final @Nullable Consumer<UnreadableRange> onUnreadable;
@@ -41,11 +43,44 @@ public final class EpochSearch implements Cancellable {
       Consumer<Optional<EpochSummary>> callback,
       Runnable onExpired,
       @Nullable Consumer<UnreadableRange> onUnreadable) {
+    this(
+        reader,
+        epoch -> epoch.producerEpoch() <= producerEpoch,
+        epoch -> epoch.producerEpoch() == producerEpoch,
+        callback,
+        onExpired,
+        onUnreadable);
+  }
+
+  private EpochSearch(
+      LogReader reader,
+      Predicate<EpochSummary> isAtOrBeforeTarget,
+      Predicate<EpochSummary> isTarget,
+      Consumer<Optional<EpochSummary>> callback,
+      Runnable onExpired,
+      @Nullable Consumer<UnreadableRange> onUnreadable) {
     this.onUnreadable = onUnreadable;
     this.onExpired = onExpired;
     this.reader = reader;
-    this.producerEpoch = producerEpoch;
+    this.isAtOrBeforeTarget = isAtOrBeforeTarget;
+    this.isTarget = isTarget;
     this.callback = callback;
+  }
+
+  /** Prepares a search for the epoch that has committed {@code sequence}. */
+  public static EpochSearch createForSequence(
+      LogReader reader,
+      long sequence,
+      Consumer<Optional<EpochSummary>> callback,
+      Runnable onExpired,
+      Consumer<UnreadableRange> onUnreadable) {
+    return new EpochSearch(
+        reader,
+        epoch -> epoch.firstSequence() <= sequence,
+        epoch -> epoch.firstSequence() <= sequence && sequence <= epoch.lastSequence(),
+        callback,
+        onExpired,
+        onUnreadable);
   }
 
   /** Searches the history of {@code producer}. The callback may run within this call. */
@@ -60,9 +95,8 @@ public final class EpochSearch implements Cancellable {
 
   private void search(List<EpochSummary> epochs) {
     boolean isWholeHistory = epochs.size() < Producer.MAX_EPOCH_COUNT;
-    if (isWholeHistory || epochs.getLast().producerEpoch() <= producerEpoch) {
-      callback.accept(
-          epochs.stream().filter(epoch -> epoch.producerEpoch() == producerEpoch).findFirst());
+    if (isWholeHistory || isAtOrBeforeTarget.test(epochs.getLast())) {
+      callback.accept(epochs.stream().filter(isTarget).findFirst());
       return;
     }
     EpochSummary oldest = epochs.getLast();

@@ -18,6 +18,12 @@ import org.jspecify.annotations.Nullable;
  * acknowledgement was lost are near it.
  */
 public final class OffsetSearch implements Cancellable {
+  /** Receives the write's offset, and a reader at its batch, which is valid during the call. */
+  @FunctionalInterface
+  public interface BatchCallback {
+    void handleBatch(long offset, BatchReader batch);
+  }
+
   /** A range of at most this many records is scanned instead of divided. */
   private static final long SCAN_RECORDS = 1024;
 
@@ -27,7 +33,7 @@ public final class OffsetSearch implements Cancellable {
   private final LogReader reader;
   private final long producerEpoch;
   private final long sequence;
-  private final LongConsumer callback;
+  private final BatchCallback callback;
   private final Runnable onExpired;
   private final boolean waitsForRepair;
   private final UnreadableProbes unreadableProbes;
@@ -63,6 +69,17 @@ public final class OffsetSearch implements Cancellable {
       EpochSummary epoch,
       long sequence,
       LongConsumer callback,
+      Runnable onExpired,
+      @Nullable Consumer<UnreadableRange> onUnreadable) {
+    this(reader, epoch, sequence, (offset, _) -> callback.accept(offset), onExpired, onUnreadable);
+  }
+
+  /** The same, for a caller that also reads the write's batch. */
+  public OffsetSearch(
+      LogReader reader,
+      EpochSummary epoch,
+      long sequence,
+      BatchCallback callback,
       Runnable onExpired,
       @Nullable Consumer<UnreadableRange> onUnreadable) {
     this.waitsForRepair = onUnreadable == null;
@@ -143,7 +160,7 @@ public final class OffsetSearch implements Cancellable {
       if (batch.getLastSequence() >= sequence) {
         long writeOffset = offset + (sequence - batch.getBaseSequence());
         cursor.cancel();
-        callback.accept(writeOffset);
+        callback.handleBatch(writeOffset, batch);
         return false;
       }
       lowOffset = Math.max(lowOffset, entry.getEndOffset());

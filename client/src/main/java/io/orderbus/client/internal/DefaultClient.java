@@ -11,6 +11,7 @@ import io.orderbus.client.Producer;
 import io.orderbus.client.ProducerOptions;
 import io.orderbus.client.ReaderOptions;
 import io.orderbus.client.ReaderSet;
+import io.orderbus.client.RecordBatch;
 import io.orderbus.client.RejectReason;
 import io.orderbus.client.RightsAdmin;
 import io.orderbus.client.SnapshotStore;
@@ -30,9 +31,12 @@ import io.orderbus.transport.Identity;
 import io.orderbus.transport.Network;
 import io.orderbus.transport.netty.NettyRuntime;
 import io.orderbus.transport.tls.CredentialStore;
+import java.nio.ByteBuffer;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -240,6 +244,41 @@ public final class DefaultClient implements OrderbusClient {
                     current -> queryOutcome(operation, current, writeId));
           }
         });
+  }
+
+  @Override
+  public OptionalLong findBatchOffset(
+      String streamName, String producerName, long sequence, RecordBatch batch) {
+    return operations.awaitResult(
+        () -> findBatchOffsetAsync(streamName, producerName, sequence, batch));
+  }
+
+  @Override
+  public CompletableFuture<OptionalLong> findBatchOffsetAsync(
+      String streamName, String producerName, long sequence, RecordBatch batch) {
+    Limits.checkName("producer name", producerName);
+    ByteBuffer records = ByteBuffer.allocate(batch.getByteCount());
+    batch.copyRecordsTo(records, 0);
+    var crc = new CRC32C();
+    crc.update(records);
+    int checksum = (int) crc.getValue();
+    int recordCount = batch.getRecordCount();
+    return context.submitToStream(
+        streamName,
+        (operation, route) ->
+            operation.call(
+                route::getBrokers,
+                new Command.FindBatch(
+                    route.getStreamId(), producerName, sequence, recordCount, checksum),
+                result -> {
+                  if (result instanceof Result.WriteCommitted committed) {
+                    operation.complete(OptionalLong.of(committed.offset()));
+                  } else if (result instanceof Result.WriteNotCommitted) {
+                    operation.complete(OptionalLong.empty());
+                  } else {
+                    operation.fail(result);
+                  }
+                }));
   }
 
   @Override

@@ -2,15 +2,17 @@ package io.orderbus.kafka.produce;
 
 import io.orderbus.client.AppendResult;
 import io.orderbus.client.OrderbusClient;
+import io.orderbus.client.OrderbusException;
 import io.orderbus.client.Producer;
-import io.orderbus.client.ProducerPosition;
 import io.orderbus.client.RecordBatch;
-import io.orderbus.client.WriteId;
 import io.orderbus.kafka.request.RequestException;
+import io.orderbus.server.process.CommandException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import org.apache.kafka.common.protocol.Errors;
@@ -21,22 +23,20 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A stream counts each name's committed records, and an open both fences earlier instances and
  * returns that count. The count is the next Kafka sequence, so duplicates are detected without any
- * state of the endpoint. After a failed write, the next batch opens the name again.
+ * state of the endpoint. A failed write, and any batch but the next, make it open the name again.
  */
 final class Appender {
-  /** Kafka clients have at most this many batches in flight. */
-  private static final int RECENT_BATCH_COUNT = 5;
-
   /** Kafka's sequences wrap at 2^31. One that is further behind than this is ahead. */
   private static final int MAX_SEQUENCE_DISTANCE = 1 << 30;
-
-  private record RecentBatch(long sequence, int recordCount, CompletableFuture<Long> offset) {}
 
   private final OrderbusClient client;
   private final String streamName;
   private final String producerName;
   private final ReentrantLock lock = new ReentrantLock();
-  private final Deque<RecentBatch> recentBatches = new ArrayDeque<>();
+
+  /** The offsets of the accepted batches, from the oldest that has not committed. */
+  private final Deque<CompletableFuture<Long>> pendingOffsets = new ArrayDeque<>();
+
   private @Nullable Producer producer;
 
   /** Counts the accepted records too. */
@@ -44,6 +44,7 @@ final class Appender {
 
   private SequenceOrigin origin = SequenceOrigin.FIRST;
   private long lastUseNanos = System.nanoTime();
+  private @Nullable ProduceSession lastSession;
   private boolean retired;
 
   Appender(OrderbusClient client, String streamName, String producerName) {
@@ -54,20 +55,26 @@ final class Appender {
 
   /**
    * Returns the future of the batch's first offset, or null if this appender is retired. Blocks for
-   * an open and under backpressure.
+   * an open, under backpressure, and for the search of a duplicate.
    *
+   * @param session that of an idempotent batch
+   * @param isOldest whether the client is known to have no earlier batch left to send
    * @param timeout limits the wait for the outcome of an unknown write
    */
-  @Nullable CompletableFuture<Long> appendBatch(DecodedBatch batch, Duration timeout) {
+  @Nullable CompletableFuture<Long> appendBatch(
+      DecodedBatch batch, @Nullable ProduceSession session, boolean isOldest, Duration timeout) {
     lock.lock();
     try {
       if (retired) {
         return null;
       }
       lastUseNanos = System.nanoTime();
-      // Another endpoint may have appended since the open, so only a new open proves a gap.
+      lastSession = session;
+      // Another endpoint may have appended since the open, so only a new open proves the count.
       Producer current =
-          producer != null && isUsable(producer) && !leavesGap(batch) ? producer : reopenProducer();
+          producer != null && isUsable(producer) && computeDistance(batch) == 0
+              ? producer
+              : reopenProducer();
       if (batch.isIdempotent() && batch.producerEpoch() < origin.kafkaEpoch()) {
         throw new RequestException(
             Errors.INVALID_PRODUCER_EPOCH,
@@ -76,38 +83,58 @@ final class Appender {
       }
       int distance = computeDistance(batch);
       if (distance == 0) {
-        return appendNextBatch(current, batch, timeout);
+        return appendNextBatch(current, batch, getOrigin(batch), timeout);
       }
-      if (leavesGap(batch)) {
-        throw new RequestException(
-            Errors.OUT_OF_ORDER_SEQUENCE_NUMBER,
-            "producer %s of %s has %d records, but the batch has sequence %d"
-                .formatted(producerName, streamName, recordCount, batch.baseSequence()));
+      if (distance <= Math.min(recordCount, MAX_SEQUENCE_DISTANCE)) {
+        return CompletableFuture.completedFuture(findDuplicateOffset(current, batch, distance));
       }
-      return findDuplicateOffset(
-          current, recordCount - distance + 1, batch.records().getRecordCount());
+      checkGap(batch, isOldest);
+      return appendNextBatch(current, batch, SequenceOrigin.alignWith(batch, recordCount), timeout);
     } finally {
       lock.unlock();
     }
   }
 
   /**
-   * Closes the producer for good, and returns true, if it has not been used since {@code
-   * cutoffNanos}.
+   * Closes the producer for good if it has not been used since {@code cutoffNanos}. Returns whether
+   * this appender is retired.
    */
   boolean retireIfIdle(long cutoffNanos) {
     if (!lock.tryLock()) {
       return false;
     }
     try {
-      retired = lastUseNanos - cutoffNanos < 0;
-      if (retired && producer != null) {
-        producer.closeAsync();
+      if (lastUseNanos - cutoffNanos < 0) {
+        retireProducer();
       }
       return retired;
     } finally {
       lock.unlock();
     }
+  }
+
+  void retireIfLastUsedBy(ProduceSession session) {
+    lock.lock();
+    try {
+      if (session.equals(lastSession)) {
+        retireProducer();
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void retireProducer() {
+    retired = true;
+    closeProducer();
+  }
+
+  private void closeProducer() {
+    if (producer != null) {
+      producer.closeAsync();
+      producer = null;
+    }
+    pendingOffsets.clear();
   }
 
   /** Returns how far {@code batch} is behind the next sequence, modulo 2^31. */
@@ -119,11 +146,21 @@ final class Appender {
         : 0;
   }
 
-  /** Returns whether {@code batch} is neither the next one nor wholly a duplicate. */
-  private boolean leavesGap(DecodedBatch batch) {
-    int distance = computeDistance(batch);
-    return distance > Math.min(recordCount, MAX_SEQUENCE_DISTANCE)
-        || (distance > 0 && distance < batch.records().getRecordCount());
+  /**
+   * Throws unless {@code batch} may continue after missing sequences. librdkafka answers {@code
+   * OUT_OF_ORDER_SEQUENCE_NUMBER} by renumbering its unanswered batches of all topics, which
+   * duplicates the committed ones, or for its oldest batch by failing for good.
+   */
+  private void checkGap(DecodedBatch batch, boolean isOldest) {
+    if (!isOldest) {
+      throw createSequenceError(Errors.NOT_ENOUGH_REPLICAS, batch, "an earlier batch is missing");
+    }
+    boolean mayHaveLostRecords =
+        recordCount == 0 || client.getStreamHistory(streamName).start().generation() > 0;
+    if (!mayHaveLostRecords) {
+      throw createSequenceError(
+          Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, batch, "the client has skipped a batch");
+    }
   }
 
   private SequenceOrigin getOrigin(DecodedBatch batch) {
@@ -131,19 +168,20 @@ final class Appender {
   }
 
   private boolean isUsable(Producer current) {
+    while (!pendingOffsets.isEmpty() && pendingOffsets.element().state() == Future.State.SUCCESS) {
+      pendingOffsets.remove();
+    }
     return current.getState() == Producer.State.OPEN
-        && recentBatches.stream().noneMatch(batch -> batch.offset.isCompletedExceptionally());
+        && (pendingOffsets.isEmpty() || !pendingOffsets.element().isCompletedExceptionally());
   }
 
   private Producer reopenProducer() {
-    if (producer != null) {
-      // A close would leave unknown writes without an outcome.
-      recentBatches.forEach(batch -> batch.offset.handle((_, _) -> true).join());
-      producer.closeAsync();
-      producer = null;
-    }
-    recentBatches.clear();
+    // A close would leave unknown writes without an outcome.
+    pendingOffsets.forEach(offset -> offset.handle((_, _) -> true).join());
+    closeProducer();
     Producer opened = client.openProducer(streamName, producerName);
+    // An instance that continued by itself could have another count than recordCount.
+    opened.enableHalting();
     recordCount = opened.getInitialPosition().lastSequence();
     origin = SequenceOrigin.decodeCursor(opened.getInitialPosition().cursor().orElse(0));
     producer = opened;
@@ -151,13 +189,9 @@ final class Appender {
   }
 
   private CompletableFuture<Long> appendNextBatch(
-      Producer current, DecodedBatch batch, Duration timeout) {
-    SequenceOrigin batchOrigin = getOrigin(batch);
-    // A cursor also halts the producer after a failed write.
-    RecordBatch records =
-        batch
-            .records()
-            .setCursor(batchOrigin.encodeCursor(current.getInitialPosition().producerEpoch()));
+      Producer current, DecodedBatch batch, SequenceOrigin batchOrigin, Duration timeout) {
+    RecordBatch records = batch.records();
+    records.setCursor(batchOrigin.encodeCursor(records.getRecordCount()));
     CompletableFuture<Long> offset =
         current
             .appendBatchAsync(records)
@@ -170,10 +204,7 @@ final class Appender {
                     })
             .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS)
             .handle(Appender::getOffset);
-    if (recentBatches.size() == RECENT_BATCH_COUNT) {
-      recentBatches.removeFirst();
-    }
-    recentBatches.add(new RecentBatch(recordCount + 1, records.getRecordCount(), offset));
+    pendingOffsets.add(offset);
     origin = batchOrigin;
     recordCount += records.getRecordCount();
     return offset;
@@ -193,45 +224,43 @@ final class Appender {
     };
   }
 
-  private CompletableFuture<Long> findDuplicateOffset(
-      Producer current, long sequence, int batchRecordCount) {
-    for (RecentBatch batch : recentBatches) {
-      if (batch.sequence == sequence && batch.recordCount == batchRecordCount) {
-        return batch.offset;
+  /**
+   * Returns the offset at which {@code batch} is stored. Throws if other records have its
+   * sequences, as after kafkajs has rewound them.
+   *
+   * @param opened has appended nothing
+   */
+  private long findDuplicateOffset(Producer opened, DecodedBatch batch, int distance) {
+    int batchLength = batch.records().getRecordCount();
+    // The log merges batches, so it has only the last one's bounds.
+    int lastLength =
+        SequenceOrigin.decodeBatchLength(opened.getInitialPosition().cursor().orElse(0));
+    boolean isLastBatch = distance == lastLength && batchLength == lastLength;
+    OptionalLong offset = OptionalLong.empty();
+    if (isLastBatch || distance - batchLength >= lastLength) {
+      try {
+        offset =
+            client.findBatchOffset(
+                streamName, producerName, recordCount - distance + 1, batch.records());
+      } catch (OrderbusException e) {
+        throw switch (e.getCode()) {
+          case EXPIRED, UNREADABLE ->
+              createSequenceError(
+                  Errors.DUPLICATE_SEQUENCE_NUMBER, batch, CommandException.formatMessage(e));
+          default -> e;
+        };
       }
     }
-    ProducerPosition position = current.getInitialPosition();
-    if (sequence + batchRecordCount - 1 > position.lastSequence()) {
-      // Writes commit in order, so the batch is committed once the last one is.
-      return recentBatches
-          .getLast()
-          .offset
-          .thenApply(
-              _ -> {
-                throw createDuplicateError(sequence);
-              });
-    }
-    long producerEpoch = position.cursor().orElse(0);
-    if (producerEpoch <= 0) {
-      throw createDuplicateError(sequence);
-    }
-    return client
-        .getAppendOutcomeAsync(
-            new WriteId(streamName, current.getStreamId(), producerName, producerEpoch, sequence))
-        .handle(
-            (outcome, _) -> {
-              if (outcome instanceof AppendResult.Committed committed) {
-                return committed.offset();
-              }
-              throw createDuplicateError(sequence);
-            });
+    return offset.orElseThrow(
+        () ->
+            createSequenceError(
+                Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, batch, "another batch has its sequences"));
   }
 
-  /** Clients report this error as a success without an offset. */
-  private RequestException createDuplicateError(long sequence) {
+  private RequestException createSequenceError(Errors error, DecodedBatch batch, String cause) {
     return new RequestException(
-        Errors.DUPLICATE_SEQUENCE_NUMBER,
-        "sequence %d of producer %s is committed, at an offset that was not found"
-            .formatted(sequence, producerName));
+        error,
+        "producer %s of %s has %d records, and the batch has sequence %d: %s"
+            .formatted(producerName, streamName, recordCount, batch.baseSequence(), cause));
   }
 }

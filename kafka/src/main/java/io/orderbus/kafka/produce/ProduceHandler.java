@@ -55,7 +55,7 @@ public final class ProduceHandler {
 
   /** Returns once every batch is queued, so that the connection's next request can follow it. */
   public CompletableFuture<ProduceResponseData> handleProduce(
-      Caller caller, ProduceRequestData request) {
+      Caller caller, ProduceSession session, ProduceRequestData request) {
     var response = new ProduceResponseData();
     var timeout = Duration.ofMillis(Math.clamp(request.timeoutMs(), 1, MAX_TIMEOUT_MILLIS));
     List<CompletableFuture<?>> results = new ArrayList<>();
@@ -66,12 +66,12 @@ public final class ProduceHandler {
         var result = new PartitionProduceResponse().setIndex(partition.index());
         topicResponse.partitionResponses().add(result);
         results.add(
-            appendPartition(caller, topic.name(), partition, timeout)
+            appendPartition(caller, session, topic.name(), partition, timeout)
                 .handle(
                     (offset, failure) ->
                         failure == null
                             ? result.setBaseOffset(offset)
-                            : setFailure(caller, result, failure)));
+                            : setFailure(caller, partition, result, failure)));
       }
     }
     return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
@@ -85,7 +85,11 @@ public final class ProduceHandler {
   }
 
   private CompletableFuture<Long> appendPartition(
-      Caller caller, String topic, PartitionProduceData partition, Duration timeout) {
+      Caller caller,
+      ProduceSession session,
+      String topic,
+      PartitionProduceData partition,
+      Duration timeout) {
     try {
       caller.checkAccess(Action.LOOK_UP, topic, partition.index());
       DecodedBatch batch = DecodedBatch.decodeRecords(partition.records());
@@ -94,7 +98,10 @@ public final class ProduceHandler {
       while (true) {
         Appender appender =
             appenders.computeIfAbsent(key, _ -> new Appender(client, topic, key.producerName));
-        CompletableFuture<Long> offset = appender.appendBatch(batch, timeout);
+        CompletableFuture<Long> offset =
+            batch.isIdempotent()
+                ? session.appendBatch(topic, appender, batch, timeout)
+                : appender.appendBatch(batch, /* session= */ null, /* isOldest= */ false, timeout);
         if (offset != null) {
           return offset;
         }
@@ -119,10 +126,18 @@ public final class ProduceHandler {
   }
 
   private static PartitionProduceResponse setFailure(
-      Caller caller, PartitionProduceResponse result, Throwable failure) {
+      Caller caller,
+      PartitionProduceData partition,
+      PartitionProduceResponse result,
+      Throwable failure) {
     RequestException error = RequestException.convertFailure(failure, Errors.NOT_ENOUGH_REPLICAS);
+    // Clients report a duplicate as a success, and librdkafka counts its offsets up from the base.
+    long baseOffset =
+        error.getError() == Errors.DUPLICATE_SEQUENCE_NUMBER
+            ? -DecodedBatch.decodeRecords(partition.records()).records().getRecordCount()
+            : -1;
     return result
-        .setBaseOffset(-1)
+        .setBaseOffset(baseOffset)
         .setErrorCode(error.reportError(caller))
         .setErrorMessage(error.getMessage());
   }

@@ -1,6 +1,5 @@
 package io.orderbus.kafka.server;
 
-import io.orderbus.kafka.fetch.FetchHandler;
 import io.orderbus.kafka.request.Caller;
 import java.io.EOFException;
 import java.io.IOException;
@@ -40,10 +39,10 @@ final class Connection {
     this.dispatcher = dispatcher;
   }
 
-  /** Returns when the connection has ended, and {@code fetches} is closed. */
-  void serveRequests(FetchHandler fetches) {
+  /** Returns when the connection has ended, and {@code state} is closed. */
+  void serveRequests(ConnectionState state) {
     try (plainSocket;
-        fetches) {
+        state) {
       plainSocket.setTcpNoDelay(true);
       plainSocket.setKeepAlive(true);
       plainSocket.setSoTimeout((int) HANDSHAKE_TIMEOUT.toMillis());
@@ -52,7 +51,7 @@ final class Connection {
       var frames = new FramedSocket(socket);
       Thread writer = Thread.startVirtualThread(() -> writeResponses(socket, frames));
       try {
-        readRequests(socket, frames, fetches);
+        readRequests(socket, frames, state);
       } finally {
         writer.interrupt();
       }
@@ -63,7 +62,7 @@ final class Connection {
     }
   }
 
-  private void readRequests(Socket socket, FramedSocket frames, FetchHandler fetches)
+  private void readRequests(Socket socket, FramedSocket frames, ConnectionState state)
       throws IOException, InterruptedException {
     Caller caller = security.identifyPeer(socket);
     long checkNanos = System.nanoTime();
@@ -74,7 +73,7 @@ final class Connection {
         caller = security.identifyPeer(socket);
         checkNanos = System.nanoTime();
       }
-      var response = new Response(caller, dispatcher.dispatchRequest(caller, fetches, frame));
+      var response = new Response(caller, dispatcher.dispatchRequest(caller, state, frame));
       if (!responses.offer(response, IDLE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)) {
         throw new IOException("the client does not read its responses");
       }

@@ -1,7 +1,6 @@
 package io.orderbus.kafka.server;
 
 import io.orderbus.client.OrderbusClient;
-import io.orderbus.kafka.fetch.FetchHandler;
 import io.orderbus.kafka.request.EndpointSet;
 import io.orderbus.protocol.Address;
 import java.io.IOException;
@@ -73,7 +72,7 @@ public final class Endpoint {
     Thread.startVirtualThread(
         () -> {
           try {
-            new Connection(socket, security, dispatcher).serveRequests(new FetchHandler(client));
+            new Connection(socket, security, dispatcher).serveRequests(new ConnectionState(client));
           } finally {
             connectionPermits.release();
           }

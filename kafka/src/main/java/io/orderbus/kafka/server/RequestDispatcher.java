@@ -1,7 +1,6 @@
 package io.orderbus.kafka.server;
 
 import io.orderbus.client.OrderbusClient;
-import io.orderbus.kafka.fetch.FetchHandler;
 import io.orderbus.kafka.group.GroupCoordinator;
 import io.orderbus.kafka.group.GroupOffsetHandler;
 import io.orderbus.kafka.produce.ProduceHandler;
@@ -56,7 +55,7 @@ final class RequestDispatcher {
    * Blocks until the connection's next request may start. Any failure must close the connection.
    */
   CompletableFuture<ByteBuffer> dispatchRequest(
-      Caller caller, FetchHandler fetches, ByteBuffer frame) throws IOException {
+      Caller caller, ConnectionState state, ByteBuffer frame) throws IOException {
     RequestHeader header = RequestHeader.parse(frame);
     short version = header.apiVersion();
     if (!ApiVersions.isSupported(header.apiKey(), version)) {
@@ -72,11 +71,12 @@ final class RequestDispatcher {
     request.read(new ByteBufferAccessor(frame), version);
     CompletableFuture<? extends ApiMessage> response =
         switch (request) {
-          case ProduceRequestData produce -> producers.handleProduce(caller, produce);
+          case ProduceRequestData produce ->
+              producers.handleProduce(caller, state.appends(), produce);
           case JoinGroupRequestData join -> groups.handleJoinGroup(caller, join);
           case SyncGroupRequestData sync -> groups.handleSyncGroup(sync);
           case FetchRequestData fetch ->
-              CompletableFuture.completedFuture(fetches.handleFetch(caller, fetch));
+              CompletableFuture.completedFuture(state.fetches().handleFetch(caller, fetch));
           default -> CompletableFuture.completedFuture(handleRequest(caller, request, version));
         };
     boolean expectsResponse =

@@ -81,6 +81,8 @@ public final class Permissions {
           new RightById(Action.APPEND, close.streamId(), close.producerName());
       case Command.RenewSession renew ->
           new RightById(Action.APPEND, renew.streamId(), renew.producerName());
+      case Command.FindBatch find ->
+          new RightById(Action.APPEND, find.streamId(), find.producerName());
       // A query can end the producer's epoch.
       case Command.QueryOutcome query ->
           new RightById(Action.APPEND, query.streamId(), query.producerName());

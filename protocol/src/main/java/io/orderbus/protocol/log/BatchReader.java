@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.MalformedDataException;
+import java.util.OptionalInt;
 
 /**
  * Iterates over concatenated batches in {@link BatchFormat}, and over the records of the current
@@ -138,6 +139,22 @@ public final class BatchReader {
     return true;
   }
 
+  /**
+   * Returns the CRC32C of {@code count} encoded records of the current batch, from the one at
+   * {@code firstIndex}, or empty unless it has them all. Moves to the last of them.
+   */
+  public OptionalInt computeRecordChecksum(int firstIndex, int count) {
+    if (count < 1 || count > recordCount - firstIndex) {
+      return OptionalInt.empty();
+    }
+    rewindRecords();
+    skipRecords(firstIndex);
+    int startIndex = recordIndex + recordLength;
+    skipRecords(count);
+    return OptionalInt.of(
+        Checksums.computeChecksum(buffer, startIndex, recordIndex + recordLength - startIndex));
+  }
+
   /** Returns the index in the buffer of the current record's payload. */
   public int getRecordIndex() {
     return recordIndex;
@@ -217,6 +234,12 @@ public final class BatchReader {
   /** Returns the cursor of a batch that {@link #hasCursor has one}. */
   public long getCursor() {
     return buffer.getLong(recordsEnd);
+  }
+
+  private void skipRecords(int count) {
+    for (int index = 0; index < count; index++) {
+      nextRecord();
+    }
   }
 
   private void rewindRecords() {

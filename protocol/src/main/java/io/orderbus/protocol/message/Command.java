@@ -227,6 +227,23 @@ public sealed interface Command {
     }
   }
 
+  /**
+   * Compares a producer's committed records from {@code sequence} on, in any epoch, with {@code
+   * recordCount} others. Result: {@link Result.WriteCommitted} if one batch holds equal ones,
+   * {@link Result.WriteNotCommitted} if not, or {@link ErrorCode#INVALID_ARGUMENT} unless {@code
+   * sequence} is committed.
+   *
+   * @param checksum the CRC32C of those records, encoded as in a batch
+   */
+  @Since(6)
+  @TypeId(130)
+  record FindBatch(int streamId, String producerName, long sequence, int recordCount, int checksum)
+      implements StreamCommand {
+    public FindBatch {
+      Limits.checkName("producer name", producerName);
+    }
+  }
+
   /** A linearizable read. Result: {@link Result.EndOffset}. */
   @TypeId(14)
   record GetEndOffset(int streamId) implements StreamCommand {}

@@ -15,6 +15,7 @@ import io.orderbus.protocol.log.TimestampResets;
 import io.orderbus.protocol.message.Command.CheckEpoch;
 import io.orderbus.protocol.message.Command.CloseProducer;
 import io.orderbus.protocol.message.Command.DescribeProducer;
+import io.orderbus.protocol.message.Command.FindBatch;
 import io.orderbus.protocol.message.Command.FindOffset;
 import io.orderbus.protocol.message.Command.FindProducerName;
 import io.orderbus.protocol.message.Command.GetEndOffset;
@@ -55,6 +56,7 @@ public final class CommandExecutor {
   private final ProducerResolver producers;
   private final ProducerEvictor evictor;
   private final OutcomeResolver outcomes;
+  private final BatchResolver batches;
   private final TimeResolver times;
   private final EpochResolver epochs;
   private final ProducerNameResolver names;
@@ -73,6 +75,7 @@ public final class CommandExecutor {
     this.evictor =
         new ProducerEvictor(sequencer, stream.broker().tuning(), stream.broker().clock());
     this.outcomes = new OutcomeResolver(stream, producers);
+    this.batches = new BatchResolver(stream, producers);
     this.times = new TimeResolver(stream);
     this.epochs = new EpochResolver(stream, producers);
     this.names = new ProducerNameResolver(stream);
@@ -131,7 +134,12 @@ public final class CommandExecutor {
         sequencer.awaitBarrier(() -> callback.accept(result.get()));
         return;
       }
-      case DescribeProducer _, GetEndOffset _, FindOffset _, CheckEpoch _, FindProducerName _ -> {}
+      case DescribeProducer _,
+          GetEndOffset _,
+          FindOffset _,
+          CheckEpoch _,
+          FindBatch _,
+          FindProducerName _ -> {}
       case RenewSession _ -> throw new IllegalArgumentException("a renewal needs no barrier");
     }
     sequencer.awaitBarrier(() -> answer(command, callback));
@@ -140,6 +148,7 @@ public final class CommandExecutor {
   public void close() {
     producers.close();
     outcomes.close();
+    batches.close();
     times.close();
     epochs.close();
     names.close();
@@ -162,6 +171,7 @@ public final class CommandExecutor {
                   generation,
                   log.getCommitTimestampMicros()));
       case CheckEpoch check -> epochs.checkEpoch(check, callback);
+      case FindBatch find -> batches.findBatch(find, callback);
       case FindProducerName find -> names.findName(find, callback);
       case RenewSession _, ReaderCommand _ ->
           throw new IllegalArgumentException("command=%s is answered elsewhere".formatted(command));
