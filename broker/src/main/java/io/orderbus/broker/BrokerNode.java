@@ -189,7 +189,7 @@ public final class BrokerNode implements Node {
             new StandbyMonitor(
                 primary,
                 new SettingsSync(primary, eventLoop, metadata, controllers),
-                new RightsSync(primary, metadata, controllers),
+                new RightsSync(primary, metadata, controllers, !policy.isUnrestricted()),
                 new TermSync(primary, eventLoop, metadata, controllers),
                 metadata,
                 controllers.getClock()));

@@ -214,6 +214,11 @@ final class BrokerRights {
               ? Failure.createUnavailable("the broker's metadata is outdated")
               : Failure.createLevelTooLow("stored rights", RightsTable.FEATURE_LEVEL));
     }
+    if (!command.rights().peers().isEmpty()
+        && broker.metadata().getFeatureLevel() < RightsTable.LEASE_FEATURE_LEVEL) {
+      return Optional.of(
+          Failure.createUnavailable("the broker's feature level has no peer clusters"));
+    }
     if (sender.getPeer().role() != Role.CLIENT) {
       return Optional.empty();
     }
@@ -303,7 +308,7 @@ final class BrokerRights {
         && metadata.getRights().computeFingerprint() != stored.computeFingerprint()
         && metadata.getVersion() >= stored.version()
         && metadata.getFeatureLevel() >= RightsTable.FEATURE_LEVEL
-        && !metadata.getRights().includes(stored)) {
+        && !metadata.getRights().includesWithPeers(stored)) {
       returning = true;
       LOG.warn("Storing the rights of version {} again: the metadata lacks them", stored.version());
       broker

@@ -190,6 +190,13 @@ final class RequestRouter {
           rights
               .findRefusal(store, sender)
               .ifPresentOrElse(callback, () -> broker.controllers().call(store, callback));
+      // That release cannot see the stored rights, so it would accept the offer without them.
+      case Command.StartHandover _
+          when rights.getStoredRights().version() > 0 && !sender.supports(StoreRights.class) ->
+          callback.accept(
+              new Failure(
+                  ErrorCode.PRECONDITION_FAILED,
+                  "the standby has a release before 0.5.0, which cannot enforce the stored rights: upgrade it first"));
       case Command.PromoteStandby _ ->
           broker
               .standby()

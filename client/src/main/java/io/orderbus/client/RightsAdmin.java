@@ -44,14 +44,26 @@ public interface RightsAdmin {
   record Rights(Optional<Instant> changeTime, List<Grants> clients, List<Certificate> revoked) {}
 
   /**
+   * A standby of the cluster, or its primary.
+   *
+   * @param id its incarnation, in hexadecimal
+   * @param brokerAddresses each as {@code HOST:PORT}
+   */
+  record PeerCluster(String id, List<String> brokerAddresses) {}
+
+  /**
    * Which nodes enforce a change that is stored.
    *
    * @param unconfirmedNodeIds those that did not confirm it within the request timeout, and through
    *     which the old rights may still be in use
    * @param downNodeIds those that are down or cut off, and serve no client until they have it
+   * @param peerClusters these may still serve with the old rights, so repeat the change at each
    */
   record Confirmation(
-      List<String> confirmedNodeIds, List<String> unconfirmedNodeIds, List<String> downNodeIds) {}
+      List<String> confirmedNodeIds,
+      List<String> unconfirmedNodeIds,
+      List<String> downNodeIds,
+      List<PeerCluster> peerClusters) {}
 
   Rights getRights();
 
@@ -73,4 +85,9 @@ public interface RightsAdmin {
   Confirmation revokeCertificates(List<Certificate> certificates);
 
   CompletableFuture<Confirmation> revokeCertificatesAsync(List<Certificate> certificates);
+
+  /** Removes a {@link PeerCluster} that is stopped for good. It is listed again if it returns. */
+  Confirmation forgetPeerCluster(String id);
+
+  CompletableFuture<Confirmation> forgetPeerClusterAsync(String id);
 }

@@ -8,6 +8,7 @@ import io.orderbus.client.RightsAdmin;
 import io.orderbus.client.RightsAdmin.Certificate;
 import io.orderbus.client.RightsAdmin.Confirmation;
 import io.orderbus.client.RightsAdmin.Grants;
+import io.orderbus.client.RightsAdmin.PeerCluster;
 import io.orderbus.client.RightsAdmin.Rights;
 import io.orderbus.node.access.ClientRights;
 import io.orderbus.protocol.metadata.RightsTable.ClientGrants;
@@ -20,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -33,7 +35,7 @@ import picocli.CommandLine.Parameters;
     footer = "%nExample:%n  ./orderbus rights apply venue/rights.yaml --bootstrap 10.0.1.5:7100")
 public final class RightsCommand {
   private static final String EXIT_CODE_DESCRIPTION =
-      "Waits until every running node enforces it. Exit code 7 if one has not confirmed it.";
+      "Waits until no node of the cluster or its standby serves with the old rights. Exit code 7 if that is not confirmed.";
 
   /** The clusters that a change goes to. */
   static final class Targets {
@@ -42,8 +44,15 @@ public final class RightsCommand {
     @Option(
         names = "--standby",
         paramLabel = "HOST:PORT,...",
-        description = "Brokers of the standby cluster, to confirm the change there too.")
+        description =
+            "Brokers of the standby. Default: the addresses that the cluster has recorded.")
     @Nullable String standbyBootstrap;
+
+    @Option(
+        names = "--forget-cluster",
+        paramLabel = "ID",
+        description = "First remove this standby or old primary, which is stopped for good.")
+    @Nullable String forgottenClusterId;
   }
 
   record Changed(
@@ -73,6 +82,7 @@ public final class RightsCommand {
         targets,
         output,
         "applied the rights of %d clients".formatted(clients.size()),
+        /* notice= */ "",
         admin -> admin.replaceRights(clients));
   }
 
@@ -115,6 +125,11 @@ public final class RightsCommand {
       serialNumbers.addAll(
           IssuedCertificates.listSerialNumbers(directory, clientName, !keepsCurrent));
     }
+    String notice =
+        directory == null
+            ? "\nif one of them is current in a directory, delete credentials/%s there: renew and rotate-ca would replace it"
+                .formatted(clientName)
+            : "";
     List<Certificate> certificates =
         serialNumbers.stream().map(number -> new Certificate(clientName, number)).toList();
     changeRights(
@@ -122,7 +137,14 @@ public final class RightsCommand {
         output,
         "revoked the certificates of %s with the serial numbers %s"
             .formatted(clientName, String.join(", ", serialNumbers)),
-        admin -> admin.revokeCertificates(certificates));
+        notice,
+        admin -> {
+          Confirmation confirmation = admin.revokeCertificates(certificates);
+          if (directory != null && !keepsCurrent) {
+            IssuedCertificates.markRevoked(directory, clientName, serialNumbers);
+          }
+          return confirmation;
+        });
   }
 
   @Command(
@@ -158,34 +180,77 @@ public final class RightsCommand {
   }
 
   private static void changeRights(
-      Targets targets, Output output, String summary, Function<RightsAdmin, Confirmation> change)
+      Targets targets,
+      Output output,
+      String summary,
+      String notice,
+      Function<RightsAdmin, Confirmation> change)
       throws IOException {
     var changed = new Changed(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    List<String> failures = new ArrayList<>();
     try (OrderbusClient client = targets.cluster.createClient();
         OrderbusClient standby =
             targets.standbyBootstrap == null
                 ? null
                 : targets.cluster.createClient(targets.standbyBootstrap)) {
-      addNodes(changed, change.apply(client.getRightsAdmin()));
+      if (targets.forgottenClusterId != null) {
+        client.getRightsAdmin().forgetPeerCluster(targets.forgottenClusterId);
+      }
+      Confirmation confirmation = change.apply(client.getRightsAdmin());
+      addNodes(changed, confirmation);
+      List<PeerCluster> peers = confirmation.peerClusters();
       if (standby != null) {
-        try {
-          addNodes(changed, change.apply(standby.getRightsAdmin()));
-        } catch (OrderbusException e) {
-          output.printResult(changed, formatNodes(summary, changed));
-          throw new CommandException(
-              ExitCode.IN_PROGRESS,
-              "the standby has not confirmed the change, so repeat it there before a promotion: "
-                  + e.getMessage());
+        // With several peers, the given addresses can be those of any.
+        Optional<String> id =
+            peers.size() == 1 ? Optional.of(peers.getFirst().id()) : Optional.empty();
+        changePeer(standby, id, change, changed).ifPresent(failures::add);
+        peers = id.isPresent() ? List.of() : peers;
+      }
+      for (PeerCluster peer : peers) {
+        try (OrderbusClient other =
+            targets.cluster.createClient(String.join(",", peer.brokerAddresses()))) {
+          changePeer(other, Optional.of(peer.id()), change, changed).ifPresent(failures::add);
         }
       }
     }
-    output.printResult(changed, formatNodes(summary, changed));
+    output.printResult(changed, formatNodes(summary, changed) + notice);
     if (!changed.unconfirmedNodeIds.isEmpty()) {
-      throw new CommandException(
-          ExitCode.IN_PROGRESS,
-          "these running nodes have not confirmed the change: %s. Repeat the command, or stop them"
+      failures.add(
+          "these nodes have not confirmed the change: %s. Repeat the command once they are reachable, or stop and remove them"
               .formatted(String.join(", ", changed.unconfirmedNodeIds)));
     }
+    if (!failures.isEmpty()) {
+      throw new CommandException(ExitCode.IN_PROGRESS, String.join("\n", failures));
+    }
+  }
+
+  /**
+   * Returns the failure, if any. {@code id} is that of the cluster of {@code client}, if that is
+   * known.
+   */
+  private static Optional<String> changePeer(
+      OrderbusClient client,
+      Optional<String> id,
+      Function<RightsAdmin, Confirmation> change,
+      Changed changed) {
+    String cause;
+    try {
+      Confirmation confirmation = change.apply(client.getRightsAdmin());
+      // No cluster lists itself.
+      if (confirmation.peerClusters().stream()
+          .noneMatch(peer -> id.equals(Optional.of(peer.id())))) {
+        addNodes(changed, confirmation);
+        return Optional.empty();
+      }
+      cause = "its addresses lead to another cluster";
+    } catch (OrderbusException e) {
+      cause = String.valueOf(e.getMessage());
+    }
+    return Optional.of(
+        "the standby or the other primary has not confirmed the change, so repeat it there before a promotion: "
+            + cause
+            + id.map("\nif that cluster is stopped for good, add --forget-cluster %s"::formatted)
+                .orElse(""));
   }
 
   private static void addNodes(Changed changed, Confirmation confirmation) {
@@ -199,7 +264,7 @@ public final class RightsCommand {
     return changed.downNodeIds.isEmpty()
         ? text
         : text
-            + "\nthese nodes are down or cut off, and get it when they return: "
+            + "\nthese nodes are down or cut off, and serve no stream until they have it: "
             + String.join(", ", changed.downNodeIds);
   }
 

@@ -65,14 +65,17 @@ public final class CertificateCommand {
               + " and clients reload it.",
       footer = "%nExample:%n  ./orderbus cluster certificate renew broker-a --directory venue")
   void renewCertificates(
-      @Parameters(paramLabel = "NAME", arity = "0..*", description = "Default: all.")
+      @Parameters(
+              paramLabel = "NAME",
+              arity = "0..*",
+              description = "Default: all that are not revoked.")
           @Nullable List<String> givenNames,
       @Mixin DeploymentOptions options,
       @Mixin Output output)
       throws IOException, GeneralSecurityException {
     Instant expiry = options.computeExpiry();
     DeploymentDirectory deployment = options.openDirectory();
-    List<String> names = givenNames == null ? deployment.listCertifiedNames() : givenNames;
+    List<String> names = givenNames == null ? deployment.listUnrevokedNames() : givenNames;
     for (String name : names) {
       deployment.readCertificate(name); // An unknown name must change nothing.
     }

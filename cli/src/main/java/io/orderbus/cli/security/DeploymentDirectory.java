@@ -35,6 +35,7 @@ final class DeploymentDirectory {
   static final String CREDENTIALS_DIRECTORY = "credentials";
   private static final String AUTHORITY_DIRECTORY = "authority";
   private static final String REPLACED_DIRECTORY = "replaced";
+  private static final String REVOKED_SUFFIX = ".revoked";
 
   private final Path directory;
   private final AuthorityDirectory authorities;
@@ -91,6 +92,35 @@ final class DeploymentDirectory {
     return listNames(parent).stream()
         .filter(name -> Files.exists(parent.resolve(name).resolve(Credentials.CERTIFICATE_FILE)))
         .toList();
+  }
+
+  /** Returns the names whose current certificate {@link #markRevoked} has recorded, in order. */
+  List<String> listRevokedNames() throws IOException {
+    List<String> names = new ArrayList<>();
+    for (String name : listCertifiedNames()) {
+      if (Files.exists(getReplacedDirectory(name))
+          && listNames(getReplacedDirectory(name)).stream()
+              .anyMatch(file -> file.endsWith(REVOKED_SUFFIX))
+          && Files.exists(
+              getRevocationFile(name, Credentials.formatSerialNumber(readCertificate(name))))) {
+        names.add(name);
+      }
+    }
+    return names;
+  }
+
+  /** Returns the other names that have a certificate, in order. */
+  List<String> listUnrevokedNames() throws IOException {
+    List<String> revokedNames = listRevokedNames();
+    return listCertifiedNames().stream().filter(name -> !revokedNames.contains(name)).toList();
+  }
+
+  void markRevoked(String name, String serialNumber) throws IOException {
+    PrivateFiles.writeFile(getRevocationFile(name, serialNumber), "");
+  }
+
+  private Path getRevocationFile(String name, String serialNumber) {
+    return getReplacedDirectory(name).resolve(serialNumber + REVOKED_SUFFIX);
   }
 
   /** Writes a new key and certificate, and the trusted authorities. */

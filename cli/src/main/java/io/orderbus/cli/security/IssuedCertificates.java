@@ -43,6 +43,21 @@ public final class IssuedCertificates {
     return certificates.stream().map(Credentials::formatSerialNumber).toList();
   }
 
+  /** Records the revocations, so that only a renewal that names the client replaces them. */
+  public static void markRevoked(Path directory, String clientName, List<String> serialNumbers) {
+    try {
+      DeploymentDirectory deployment = DeploymentDirectory.open(directory);
+      for (String serialNumber : serialNumbers) {
+        deployment.markRevoked(clientName, serialNumber);
+      }
+    } catch (IOException e) {
+      throw new CommandException(
+          ExitCode.IN_PROGRESS,
+          "the revocation is stored, but %s cannot record it, so renew and rotate-ca would undo it. Repeat the command: %s"
+              .formatted(directory, e));
+    }
+  }
+
   private static void checkClientRole(X509Certificate certificate, String name) throws IOException {
     try {
       if (IdentityUri.parse(certificate).role() != Role.CLIENT) {

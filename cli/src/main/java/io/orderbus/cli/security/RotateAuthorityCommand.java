@@ -19,7 +19,7 @@ import picocli.CommandLine.Parameters;
       "Replace the certificate authority without a restart, in three steps. After each, copy every"
           + " credentials directory to its node or client. A step can be repeated.",
       "  add     Create a second authority, and trust both.",
-      "  switch  Renew every certificate with the new authority.",
+      "  switch  Renew every certificate that is not revoked with the new authority.",
       "  remove  Stop trusting the old authority, and delete its key."
     },
     footer = "%nExample:%n  ./orderbus cluster certificate rotate-ca add --directory venue")
@@ -36,7 +36,8 @@ final class RotateAuthorityCommand implements Callable<Void> {
   @Override
   public Void call() throws IOException, GeneralSecurityException {
     DeploymentDirectory deployment = options.openDirectory();
-    List<String> names = deployment.listCertifiedNames();
+    List<String> names = deployment.listUnrevokedNames();
+    List<String> revokedNames = deployment.listRevokedNames();
     boolean repeatsRemoval =
         step.equals("remove") && deployment.getAuthorities().getPhase() == Phase.STABLE;
     String nextStep =
@@ -53,11 +54,14 @@ final class RotateAuthorityCommand implements Callable<Void> {
     }
     output.printResult(
         new Result(step, nextStep, names),
-        "%sCopy each of the %d directories in %s to its node or client.%s"
+        "%sCopy each of the %d directories in %s to its node or client.%s%s"
             .formatted(
                 repeatsRemoval ? "No rotation is in progress, so no authority was removed. " : "",
                 names.size(),
                 options.directory.resolve(DeploymentDirectory.CREDENTIALS_DIRECTORY),
+                revokedNames.isEmpty()
+                    ? ""
+                    : " These stay revoked: %s.".formatted(String.join(", ", revokedNames)),
                 nextStep.isEmpty() ? "" : " Only then run: rotate-ca " + nextStep));
     return null;
   }

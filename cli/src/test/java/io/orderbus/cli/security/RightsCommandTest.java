@@ -13,6 +13,8 @@ import io.orderbus.client.OrderbusClient;
 import io.orderbus.protocol.Address;
 import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.Result;
+import io.orderbus.protocol.message.RightsCommands.StoreRights;
+import io.orderbus.protocol.metadata.RightsTable;
 import io.orderbus.server.config.RightsFile;
 import io.orderbus.server.monitoring.MonitoringServer;
 import io.orderbus.transport.tls.Credentials;
@@ -24,7 +26,10 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -71,6 +76,53 @@ class RightsCommandTest {
       assertThatThrownBy(() -> thief.openReader("orders", 0)).hasMessageContaining("is revoked");
       assertThat(gateway.getEndOffset("orders")).isZero();
     }
+  }
+
+  @Test
+  void rotationAndRenewalOfAllKeepARevocation() throws IOException {
+    deployment.runSuccessfully("certificate issue former");
+    runSuccessfully("revoke former --directory VENUE");
+    // The running nodes must keep their certificates.
+    var copy = new TestDeployment(directory.resolve("rotated"));
+    try (Stream<Path> files = Files.walk(deployment.directory())) {
+      for (Path file : files.toList()) {
+        Files.copy(
+            file,
+            copy.directory().resolve(deployment.directory().relativize(file)),
+            StandardCopyOption.COPY_ATTRIBUTES);
+      }
+    }
+    String serialNumber = readSerialNumber(copy.getCredentials("former"));
+
+    copy.runSuccessfully("certificate renew");
+    for (String step : List.of("add", "switch", "remove")) {
+      assertThat(copy.runSuccessfully("certificate rotate-ca " + step))
+          .contains("stay revoked: former");
+    }
+
+    assertThat(readSerialNumber(copy.getCredentials("former"))).isEqualTo(serialNumber);
+    copy.runSuccessfully("certificate renew former");
+    assertThat(copy.runSuccessfully("certificate renew")).contains("former");
+  }
+
+  @Test
+  void failsWhileARecordedStandbyDoesNotConfirm() throws IOException {
+    var standby =
+        new RightsTable.PeerCluster(
+            0xab, 1, List.of(new Address("127.0.0.1", Ports.findFreeRange(1))));
+    try (TestPeer broker = cluster.connectPeer("broker-b", "broker-a")) {
+      assertThat(broker.callUntilAvailable(new StoreRights(0, RightsTable.ofPeer(standby))))
+          .isInstanceOf(Result.Done.class);
+    }
+
+    CommandResult result =
+        runCommand("revoke desk --serial 1 --standby " + cluster.getAddress("broker-b"), "admin");
+
+    assertThat(runSuccessfully("revoke desk --serial 1 --forget-cluster 00000000000000ab"))
+        .contains("9 nodes enforce it");
+    assertThat(result.exitCode()).isEqualTo(7);
+    assertThat(result.output())
+        .contains("lead to another cluster", "--forget-cluster 00000000000000ab");
   }
 
   @Test

@@ -6,6 +6,7 @@ import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.RightsRead;
 import io.orderbus.protocol.message.RightsCommands.ReadRights;
 import io.orderbus.protocol.message.RightsCommands.StoreRights;
+import io.orderbus.protocol.metadata.Incarnation;
 import io.orderbus.protocol.metadata.RightsTable;
 import io.orderbus.protocol.metadata.RightsTable.ClientGrants;
 import io.orderbus.protocol.metadata.RightsTable.Revocation;
@@ -18,6 +19,9 @@ import java.util.function.Function;
 
 /** The {@link RightsAdmin}. Thread-safe. */
 final class DefaultRightsAdmin implements RightsAdmin {
+  private static final ReadRights FULL_READ =
+      new ReadRights(/* knownFingerprint= */ 0, /* allowsStale= */ false, ReadRights.NO_VERSION);
+
   private final ClientContext context;
   private final OperationRunner operations;
 
@@ -47,7 +51,7 @@ final class DefaultRightsAdmin implements RightsAdmin {
     return operations.submit(
         operation ->
             operation.call(
-                context.getBrokers()::getBrokers,
+                this::listBrokers,
                 new ReadRights(polledFingerprint, /* allowsStale= */ true, ReadRights.NO_VERSION),
                 result -> completePoll(operation, result)));
   }
@@ -86,6 +90,33 @@ final class DefaultRightsAdmin implements RightsAdmin {
     return changeRights(read -> change);
   }
 
+  @Override
+  public Confirmation forgetPeerCluster(String id) {
+    return operations.awaitResult(() -> forgetPeerClusterAsync(id));
+  }
+
+  @Override
+  public CompletableFuture<Confirmation> forgetPeerClusterAsync(String id) {
+    return operations.submitToCluster(
+        operation ->
+            readRights(
+                operation,
+                read ->
+                    read.rights().peers().stream()
+                        .filter(peer -> Incarnation.format(peer.incarnation()).equals(id))
+                        .map(
+                            peer ->
+                                new RightsTable.PeerCluster(
+                                    peer.incarnation(), peer.revision() + 1, List.of()))
+                        .findAny()
+                        .ifPresentOrElse(
+                            peer -> storeChange(operation, read, RightsTable.ofPeer(peer)),
+                            () ->
+                                operation.fail(
+                                    Code.PRECONDITION_FAILED,
+                                    "the cluster has no peer with id=" + id))));
+  }
+
   private void completePoll(Operation<Rights> operation, Result result) {
     if (result instanceof RightsRead read) {
       if (read.rights().version() > 0) {
@@ -113,13 +144,16 @@ final class DefaultRightsAdmin implements RightsAdmin {
                             "stored rights", RightsTable.FEATURE_LEVEL));
                     return;
                   }
-                  RightsTable change = createChange.apply(read);
-                  operation.call(
-                      context.getBrokers()::getBrokers,
-                      new StoreRights(read.metadataVersion(), change),
-                      Result.Done.class,
-                      done -> confirmChange(operation, change));
+                  storeChange(operation, read, createChange.apply(read));
                 }));
+  }
+
+  private void storeChange(Operation<Confirmation> operation, RightsRead read, RightsTable change) {
+    operation.call(
+        this::listBrokers,
+        new StoreRights(read.metadataVersion(), change),
+        Result.Done.class,
+        done -> confirmChange(operation, change));
   }
 
   private void confirmChange(Operation<Confirmation> operation, RightsTable change) {
@@ -130,18 +164,21 @@ final class DefaultRightsAdmin implements RightsAdmin {
             operation.fail(
                 Code.PRECONDITION_FAILED, "another command has replaced the rights meanwhile");
           } else {
-            new RightsConfirmation(context, operation, read.rights().version(), read.featureLevel())
-                .pollNodes();
+            new RightsConfirmation(context, operation, read).pollNodes();
           }
         });
   }
 
   private void readRights(Operation<?> operation, Consumer<RightsRead> callback) {
-    operation.call(
-        context.getBrokers()::getBrokers,
-        new ReadRights(/* knownFingerprint= */ 0, /* allowsStale= */ false, ReadRights.NO_VERSION),
-        RightsRead.class,
-        callback);
+    operation.call(this::listBrokers, FULL_READ, RightsRead.class, callback);
+  }
+
+  /** Omits the brokers of a release without stored rights, unless there is no other. */
+  private List<BrokerLink> listBrokers() {
+    List<BrokerLink> brokers = context.getBrokers().getBrokers();
+    List<BrokerLink> capable =
+        brokers.stream().filter(broker -> !broker.lacksCommand(FULL_READ)).toList();
+    return capable.isEmpty() ? brokers : capable;
   }
 
   private static ClientGrants toClientGrants(Grants client) {

@@ -2,12 +2,15 @@ package io.orderbus.client.internal;
 
 import io.orderbus.client.RightsAdmin;
 import io.orderbus.client.RightsAdmin.Confirmation;
+import io.orderbus.client.RightsAdmin.PeerCluster;
+import io.orderbus.protocol.Address;
 import io.orderbus.protocol.health.ClusterReport;
 import io.orderbus.protocol.health.ControllerReport;
 import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.Command.InspectCluster;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.RightsCommands.ConfirmRights;
+import io.orderbus.protocol.metadata.Incarnation;
 import io.orderbus.protocol.metadata.NodeMetadata;
 import io.orderbus.protocol.metadata.NodeStatus;
 import io.orderbus.protocol.metadata.RightsTable;
@@ -38,16 +41,26 @@ final class RightsConfirmation {
   private final Operation<Confirmation> operation;
   private final long version;
   private final int featureLevel;
+  private final List<PeerCluster> peerClusters;
   private final Map<String, State> statesByNodeId = new TreeMap<>();
   private List<NodeMetadata> nodes = List.of();
   private int pendingBrokerCount;
 
   RightsConfirmation(
-      ClientContext context, Operation<Confirmation> operation, long version, int featureLevel) {
-    this.featureLevel = featureLevel;
+      ClientContext context, Operation<Confirmation> operation, Result.RightsRead read) {
+    this.featureLevel = read.featureLevel();
+    this.peerClusters =
+        read.rights().peers().stream()
+            .filter(peer -> !peer.isForgotten())
+            .map(
+                peer ->
+                    new PeerCluster(
+                        Incarnation.format(peer.incarnation()),
+                        peer.brokerAddresses().stream().map(Address::toString).toList()))
+            .toList();
     this.context = context;
     this.operation = operation;
-    this.version = version;
+    this.version = read.rights().version();
   }
 
   void pollNodes() {
@@ -154,7 +167,8 @@ final class RightsConfirmation {
           new Confirmation(
               listNodeIds(State.CONFIRMED),
               listNodeIds(State.UNCONFIRMED),
-              listNodeIds(State.DOWN));
+              listNodeIds(State.DOWN),
+              peerClusters);
       context
           .getEventLoop()
           .schedule(RightsAdmin.LEASE.toNanos(), () -> operation.complete(confirmation));

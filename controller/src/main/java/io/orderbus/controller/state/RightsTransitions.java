@@ -10,7 +10,7 @@ final class RightsTransitions {
 
   /** No revocation is ever removed, so a refusal holds for every copy of the command. */
   static Decision mergeRights(RightsTable current, RightsTable change, long version) {
-    if (current.includes(change)) {
+    if (current.includesWithPeers(change)) {
       return Decision.DONE;
     }
     RightsTable merged = current.merge(change, version);

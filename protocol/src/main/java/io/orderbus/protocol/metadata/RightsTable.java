@@ -1,11 +1,17 @@
 package io.orderbus.protocol.metadata;
 
+import io.orderbus.protocol.Address;
 import io.orderbus.protocol.Limits;
+import io.orderbus.protocol.codec.Since;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -16,8 +22,11 @@ import java.util.stream.Stream;
  *
  * @param revocations ordered by name and serial number
  * @param version the metadata version of the last change, or 0
+ * @param peers the other clusters that a change must reach, ordered by incarnation. Each cluster
+ *     has its own list.
  */
-public record RightsTable(Grants grants, List<Revocation> revocations, long version) {
+public record RightsTable(
+    Grants grants, List<Revocation> revocations, long version, @Since(6) List<PeerCluster> peers) {
   public static final RightsTable NONE = new RightsTable(Grants.NONE, List.of(), 0);
 
   /** The first feature level at which a cluster stores a table. */
@@ -84,12 +93,49 @@ public record RightsTable(Grants grants, List<Revocation> revocations, long vers
     }
   }
 
+  /**
+   * A standby of this cluster, or its primary.
+   *
+   * @param revision orders the entries of one incarnation. It follows that cluster's metadata
+   *     version.
+   * @param brokerAddresses empty once an operator has declared that it is gone
+   */
+  public record PeerCluster(long incarnation, long revision, List<Address> brokerAddresses) {
+    private static final Comparator<PeerCluster> ORDER =
+        Comparator.comparingLong(PeerCluster::revision)
+            .thenComparing(peer -> !peer.isForgotten())
+            .thenComparing(peer -> peer.brokerAddresses.toString());
+
+    public boolean isForgotten() {
+      return brokerAddresses.isEmpty();
+    }
+  }
+
+  /** Creates a table without peers. */
+  public RightsTable(Grants grants, List<Revocation> revocations, long version) {
+    this(grants, revocations, version, List.of());
+  }
+
+  /** Returns a change that merges only {@code peer}. */
+  public static RightsTable ofPeer(PeerCluster peer) {
+    return new RightsTable(Grants.NONE, List.of(), 0, List.of(peer));
+  }
+
+  public Optional<PeerCluster> findPeer(long incarnation) {
+    return peers.stream().filter(peer -> peer.incarnation == incarnation).findAny();
+  }
+
   /** Returns 0 for {@link #NONE}. Unlike the version, it also tells two clusters' tables apart. */
   public long computeFingerprint() {
     return version + 31 * (grants.nonce + ((long) revocations.size() << 32));
   }
 
   /** Returns whether merging {@code other} would change nothing. */
+  public boolean includesWithPeers(RightsTable other) {
+    return includes(other) && mergePeers(other).equals(peers);
+  }
+
+  /** Returns whether this has the grants and revocations of {@code other}, or later ones. */
   public boolean includes(RightsTable other) {
     return !other.grants.isAfter(grants)
         && (revocations.equals(other.revocations)
@@ -103,7 +149,8 @@ public record RightsTable(Grants grants, List<Revocation> revocations, long vers
             .distinct()
             .sorted(Revocation.ORDER)
             .toList(),
-        newVersion);
+        newVersion,
+        mergePeers(other));
   }
 
   /**
@@ -112,9 +159,19 @@ public record RightsTable(Grants grants, List<Revocation> revocations, long vers
    */
   public RightsTable mergeCopy(RightsTable other) {
     if (other.version > version) {
-      return other.includes(this) ? other : merge(other, other.version);
+      return other.includesWithPeers(this) ? other : merge(other, other.version);
     }
-    return other.version == 0 || includes(other) ? this : merge(other, version);
+    return other.version == 0 || includesWithPeers(other) ? this : merge(other, version);
+  }
+
+  private List<PeerCluster> mergePeers(RightsTable other) {
+    Map<Long, PeerCluster> peersByIncarnation = new TreeMap<>();
+    Stream.concat(peers.stream(), other.peers.stream())
+        .forEach(
+            peer ->
+                peersByIncarnation.merge(
+                    peer.incarnation, peer, BinaryOperator.maxBy(PeerCluster.ORDER)));
+    return List.copyOf(peersByIncarnation.values());
   }
 
   /** Throws an {@link IllegalArgumentException} for a name, number or size that is not allowed. */

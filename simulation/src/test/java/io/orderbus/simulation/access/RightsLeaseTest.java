@@ -96,6 +96,21 @@ final class RightsLeaseTest {
   }
 
   @Test
+  void brokerOfAnEarlierReleaseRenewsNoLeaseOfAnEndpoint() {
+    ServerHost broker = cluster.getServers(Role.BROKER).getFirst();
+    broker.kill();
+    cutBothWays(broker::equals, host -> host.getRole() != Role.CLIENT);
+    broker.setWireVersions(new WireVersions(3, 4));
+    broker.start();
+    RightsAdmin endpoint = rights.startAdmin().getRightsAdmin();
+    cluster.runFor(ofSeconds(2));
+
+    rights.applyRights(ADMIN);
+
+    assertThat(rights.waitForResult(endpoint.pollRightsAsync()).clients()).containsExactly(ADMIN);
+  }
+
+  @Test
   void closesTheConnectionOfABrokerThatStatesAnOlderVersion() {
     ServerHost owner = cluster.getServers(Role.BROKER).getFirst();
     var identity = new Identity(cluster.getClusterId(), Role.BROKER, "removed-broker");

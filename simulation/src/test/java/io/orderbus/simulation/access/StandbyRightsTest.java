@@ -3,18 +3,29 @@ package io.orderbus.simulation.access;
 import static io.orderbus.simulation.access.RightsCluster.ADMIN;
 import static io.orderbus.simulation.access.RightsCluster.GATEWAY;
 import static io.orderbus.simulation.access.RightsCluster.STREAM;
+import static io.orderbus.simulation.access.RightsCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.orderbus.client.RightsAdmin.Certificate;
 import io.orderbus.client.RightsAdmin.Grants;
+import io.orderbus.client.RightsAdmin.PeerCluster;
 import io.orderbus.protocol.Limits;
+import io.orderbus.protocol.WireVersions;
+import io.orderbus.protocol.message.Command;
+import io.orderbus.protocol.message.Result;
+import io.orderbus.protocol.metadata.Role;
 import io.orderbus.simulation.cluster.Host;
+import io.orderbus.simulation.cluster.SimulatedCluster;
 import io.orderbus.simulation.standby.Regions;
 import io.orderbus.transport.Cancellable;
+import io.orderbus.transport.Identity;
+import io.orderbus.transport.Link;
+import io.orderbus.transport.simulated.SimulatedEventLoop;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -39,6 +50,53 @@ final class StandbyRightsTest {
     promoteStandby();
 
     standby.verifyGatewayIsDenied();
+  }
+
+  @Test
+  void changeNamesAStandbyThatIsCutOffUntilItIsForgotten() {
+    primary.cluster().runFor(Duration.ofSeconds(1));
+    Cancellable cut = regions.cutLink();
+
+    List<PeerCluster> peers = primary.applyRights(ADMIN).peerClusters();
+
+    assertThat(peers).hasSize(1);
+    assertThat(peers.getFirst().brokerAddresses())
+        .containsExactlyInAnyOrderElementsOf(
+            regions.standby.getServers(Role.BROKER).stream()
+                .map(broker -> broker.getAddress().toString())
+                .toList());
+    assertThat(standby.applyRights(ADMIN).peerClusters()).hasSize(1).isNotEqualTo(peers);
+    primary.waitForResult(
+        primary.startAdmin().getRightsAdmin().forgetPeerClusterAsync(peers.getFirst().id()));
+    assertThat(primary.applyRights(ADMIN).peerClusters()).isEmpty();
+    cut.cancel();
+    primary.cluster().runFor(Duration.ofSeconds(5));
+    assertThat(primary.applyRights(ADMIN).peerClusters()).isEqualTo(peers);
+  }
+
+  @Test
+  void refusesASwitchoverToAReleaseWithoutStoredRights() {
+    primary.applyRights(ADMIN);
+    SimulatedCluster cluster = primary.cluster();
+    Host host = primary.startClient("standby");
+    var loop =
+        new SimulatedEventLoop(
+            cluster.getSimulator(),
+            error -> cluster.getViolations().report("the standby failed", error));
+    var identity = new Identity(cluster.getClusterId(), Role.BROKER, "standby-broker");
+    var link =
+        new Link(
+            loop,
+            cluster
+                .getNetwork()
+                .createNetwork(host.getName(), loop, identity, TIMEOUT, new WireVersions(3, 4)),
+            primary.findFollower().getAddress());
+    cluster.waitUntil("a connection", TIMEOUT, link::isConnected);
+
+    var result = new CompletableFuture<Result>();
+    link.call(new Command.StartHandover(0, 1, List.of()), TIMEOUT.toNanos(), result::complete);
+
+    assertThat(primary.waitForResult(result).toString()).contains("upgrade it first");
   }
 
   @Test
