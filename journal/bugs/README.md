@@ -46,6 +46,18 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 
 ## Readers
 
+- [A named reader whose name was lost skipped records](lost-reader-name-skips-records.md)
+- [A resumed reader forgot its future start time](named-reader-forgets-start-time.md)
+- [`consume` saved a position that did not match its output](end-time-skips-events.md)
+- [A reader with metadata failed before its readable records](metadata-reader-drops-readable-records.md)
+- [A merge omitted a stream after a reset of the timestamps](merge-drops-stream-after-reset.md)
+- [A reader from the start failed as expired](from-start-fails-as-expired.md)
+- [A change of a named reader took effect twice](reader-change-applies-twice.md)
+- [Any reader could move another client's named reader](reader-list-checks-wrong-right.md)
+- [A refused open fenced a named reader](refused-open-fences-named-reader.md)
+- [Hundreds of readers exhausted a client's memory](consume-many-streams-exhausts-memory.md)
+- [A close left most of thousands of epochs open](close-leaves-many-epochs-open.md)
+- [A replay with metadata delayed the stream's writes](metadata-replay-delays-acks.md)
 - [A reader that resumed at a saved offset skipped records](saved-offset-skips-records.md)
 - [Acknowledgements waited behind the same client's readers](catch-up-readers-delay-acks.md)
 - [Cold readers stopped their broker's offload](cold-readers-stop-offload.md)

@@ -7,6 +7,7 @@ import io.orderbus.node.access.Permissions;
 import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Message.Request;
+import io.orderbus.protocol.message.ReaderCommands.ClaimReader;
 import io.orderbus.protocol.message.ReaderCommands.DeleteReader;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.RightsCommands.StoreRights;
@@ -41,7 +42,7 @@ final class AuditLog {
   /** Returns the callback to use in place of {@code callback}. */
   Consumer<Result> recordRequest(Connection sender, Request request, Consumer<Result> callback) {
     Permission permission = Permissions.getRequired(request);
-    if (!isAdministrative(permission) && !(request.command() instanceof DeleteReader)) {
+    if (!isAdministrative(permission) && !canMoveReader(request.command())) {
       return callback;
     }
     String entry = formatCaller(sender) + " " + formatCommand(request.command(), permission);
@@ -56,6 +57,16 @@ final class AuditLog {
       }
       callback.accept(result);
     };
+  }
+
+  /**
+   * An administrator can open another client's reader. A Kafka group commits by setting its own.
+   */
+  private static boolean canMoveReader(Command command) {
+    return command instanceof DeleteReader
+        || (command instanceof ClaimReader claim
+            && claim.caller().kafkaClientName().isEmpty()
+            && (claim.replacesPosition() || claim.caller().isAdministrator()));
   }
 
   private static boolean isAdministrative(Permission permission) {

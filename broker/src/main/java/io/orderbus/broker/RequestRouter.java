@@ -49,6 +49,7 @@ final class RequestRouter {
   private final ControllerCommands controllerCommands;
   private final BrokerRights rights;
   private final AuditLog auditLog;
+  private final ReaderCallers readerCallers;
 
   RequestRouter(
       BrokerContext broker,
@@ -58,6 +59,7 @@ final class RequestRouter {
       BrokerRights rights) {
     this.rights = rights;
     this.auditLog = new AuditLog(broker.metadata(), rights);
+    this.readerCallers = new ReaderCallers(broker.metadata(), rights);
     this.pathMonitor = pathMonitor;
     this.broker = broker;
     this.streams = streams;
@@ -78,7 +80,8 @@ final class RequestRouter {
                 executeStreamCommand(command, /* isForwarded= */ false, callback));
   }
 
-  void handleRequest(Connection connection, Request request) {
+  void handleRequest(Connection connection, Request received) {
+    Request request = readerCallers.addCaller(connection, received);
     Consumer<Result> responder =
         result -> connection.send(new Response(request.requestId(), result));
     Optional<Failure> violation = CommandLimits.findViolation(request.command());

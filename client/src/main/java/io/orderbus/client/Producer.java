@@ -111,9 +111,10 @@ public interface Producer extends AutoCloseable {
 
   /**
    * Stops accepting writes, waits until each accepted write has a result, and ends the epoch. Takes
-   * at most the write timeout plus one second. A write that is still unknown then can be resolved
-   * with {@link OrderbusClient#getAppendOutcome}. On the event loop thread it starts this and
-   * returns. Idempotent.
+   * at most the write timeout plus one second, or longer while the client works through more than
+   * 256 closes. A write that is still unknown then can be resolved with {@link
+   * OrderbusClient#getAppendOutcome}. On the event loop thread it starts this and returns.
+   * Idempotent.
    */
   @Override
   void close();

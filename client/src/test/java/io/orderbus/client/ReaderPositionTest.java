@@ -39,6 +39,14 @@ class ReaderPositionTest extends SimulatedClientTestBase {
   }
 
   @Test
+  void keepsAStartTimeInItsTextForm() {
+    var position = new ReaderPosition(0x1f3a9c0e5b7d2468L, 7, 2, 1500, 1799400600000000L);
+
+    assertThat(position).hasToString("1500@1799400600000000:7:2:1f3a9c0e5b7d2468");
+    assertThat(ReaderPosition.parse(position.toString())).isEqualTo(position);
+  }
+
+  @Test
   void rejectsEveryTruncatedText() {
     String text = "1500:7:2:1f3a9c0e5b7d2468";
     for (int length = 0; length < text.length(); length++) {

@@ -7,11 +7,15 @@ import static org.awaitility.Awaitility.await;
 import io.orderbus.client.OrderbusClient;
 import io.orderbus.client.Producer;
 import io.orderbus.client.ReaderOptions;
+import io.orderbus.client.ReaderPosition;
 import io.orderbus.client.ReaderSet;
+import io.orderbus.client.RecordBatch;
 import io.orderbus.systemtests.Launcher.Execution;
 import io.orderbus.systemtests.Launcher.Result;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -23,6 +27,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Named readers and merged streams, on real processes. Each test has its own streams. */
 class ReaderCommandsIT {
@@ -88,6 +94,76 @@ class ReaderCommandsIT {
         .hasLineCount(1);
     assertThat(runCommand("consume shard-* --from=1").exitCode()).isEqualTo(2);
     assertThat(runCommand("consume other-*").stderr()).contains("no stream matches other-*");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void resumesAtTheFirstEventAfterTheEndTime(boolean isNamed) {
+    String streamName = "windows-" + isNamed;
+    Producer first = createStream(streamName);
+    appendRecord(first, "a");
+    first.close();
+    try (Producer second = client.openProducer(streamName, "second")) {
+      appendRecord(second, "b");
+    }
+    String command = "consume %s --json --events --tag=7".formatted(streamName);
+    List<String> events = runCommand(command).stdout().lines().toList();
+    long endMicros = Long.parseLong(events.get(1).replaceAll(".*timestamp_us.:(\\d+).*", "$1"));
+    command += isNamed ? " --reader=audit" : " --position-file=" + directory.resolve("position");
+
+    Result window =
+        runCommand(command + " --to-time=" + Instant.EPOCH.plus(endMicros, ChronoUnit.MICROS));
+
+    assertThat(window.stdout().lines()).containsExactly(events.getFirst());
+    assertThat(runCommand(command).stdout().lines()).hasSize(3).isEqualTo(events.subList(1, 4));
+  }
+
+  @Test
+  void commitsThePrintedRecordsOfAMergeThatFails() {
+    Producer producer = createStream("kept");
+    appendRecord(producer, "a");
+    createStream("dropped");
+    Execution consumer =
+        cluster.startCommand("consume", "kept", "dropped", "--reader=merge", "--follow");
+    await().atMost(TIMEOUT).until(() -> getCommittedOffsets("kept").equals(List.of(1L)));
+    appendRecord(producer, "b");
+    await().atMost(TIMEOUT).until(() -> Files.size(consumer.stdoutFile()) == 4);
+
+    client.getAdmin().deleteStream("dropped");
+
+    Result result = consumer.waitForResult();
+    assertThat(result.exitCode()).isEqualTo(14);
+    assertThat(getCommittedOffsets("kept")).containsExactly(result.stdout().lines().count());
+  }
+
+  /** One entry has all records, so they are all in the first poll. */
+  @Test
+  void savesThePositionWithinAPollWhoseOutputIsReadSlowly() throws Exception {
+    var batch = new RecordBatch();
+    for (int index = 0; index < 1000; index++) {
+      batch.addRecord(new byte[1000]);
+    }
+    createStream("slow").appendBatchAsync(batch).join();
+    Path positionPath = directory.resolve("slow.position");
+    Process consumer =
+        new ProcessBuilder(
+                Path.of(System.getProperty("orderbus.home"), "orderbus").toString(),
+                "consume",
+                "slow",
+                "--position-file=" + positionPath,
+                "--local=" + directory)
+            .start();
+    try (InputStream output = consumer.getInputStream()) {
+      for (int index = 0; index < 5; index++) {
+        Thread.sleep(200);
+        assertThat(output.readNBytes(100_000)).hasSize(100_000);
+      }
+
+      assertThat(ReaderPosition.parse(Files.readString(positionPath)).offset())
+          .isBetween(200L, 700L);
+    } finally {
+      consumer.destroyForcibly();
+    }
   }
 
   @Test

@@ -11,6 +11,7 @@ import io.orderbus.protocol.Limits;
 import io.orderbus.server.process.CommandException;
 import io.orderbus.server.process.ExitCode;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -26,7 +27,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -47,6 +47,7 @@ public final class ConsumeCommand implements Callable<Integer> {
   private static final int MAX_POLL_RECORD_COUNT = 16_384;
   private static final Duration WATERMARK_INTERVAL = Duration.ofMillis(100);
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(10);
+  private static final long MAX_UNSAVED_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   @Spec CommandSpec command;
 
@@ -138,15 +139,7 @@ public final class ConsumeCommand implements Callable<Integer> {
 
   @Mixin ClusterOptions cluster;
 
-  private final Supplier<RecordOutput> createOutput;
-
-  public ConsumeCommand() {
-    this(RecordOutput::openStandardOutput);
-  }
-
-  ConsumeCommand(Supplier<RecordOutput> createOutput) {
-    this.createOutput = createOutput;
-  }
+  private long lastSaveNanos;
 
   @Override
   public Integer call() throws IOException {
@@ -163,7 +156,7 @@ public final class ConsumeCommand implements Callable<Integer> {
     if (isMerged || toTime != null) {
       options = options.withWatermarkInterval(WATERMARK_INTERVAL);
     }
-    RecordOutput output = createOutput.get();
+    RecordOutput output = RecordOutput.openStandardOutput();
     try (OrderbusClient client = cluster.createClient()) {
       List<String> streamNames = StreamPatterns.findStreams(client, streams);
       // Each open of a named reader fences its running instance.
@@ -180,6 +173,7 @@ public final class ConsumeCommand implements Callable<Integer> {
             count != null || follow || fromEnd ? Long.MAX_VALUE : client.getEndOffset(streamName);
         var printer = new RecordPrinter(output, getFormat(), reader, endOffset);
         printer.setEndMicros(endMicros);
+        printer.setRecordListener(() -> flushWithinPoll(output, consumed));
         if (isMerged) {
           printer.printStreamName(streamName);
         }
@@ -248,16 +242,19 @@ public final class ConsumeCommand implements Callable<Integer> {
       printRecords(readers, consumed, monitor);
     } catch (CommandException | OrderbusException e) {
       CompletableFuture<Void> commits = commitFinalPositions(consumed);
+      ExitCode exitCode = e instanceof CommandException end ? end.getExitCode() : null;
       // An idle stream, or a record that the format cannot represent, ends a successful output.
-      if (e instanceof CommandException end
-          && (end.getExitCode() == ExitCode.IDLE || end.getExitCode() == ExitCode.INVALID_INPUT)) {
+      if (exitCode == ExitCode.IDLE || exitCode == ExitCode.INVALID_INPUT) {
         awaitCommits(commits);
       } else {
-        // The same cause can fail or delay the commits, and the next run then repeats records.
-        commits
-            .completeOnTimeout(null, ConsumedStream.COMMIT_INTERVAL_NANOS, TimeUnit.NANOSECONDS)
-            .exceptionally(_ -> null)
-            .join();
+        if (exitCode == ExitCode.UNAVAILABLE) {
+          // The command's own timeout has passed already.
+          commits =
+              commits.completeOnTimeout(
+                  null, ConsumedStream.COMMIT_INTERVAL_NANOS, TimeUnit.NANOSECONDS);
+        }
+        // The same cause can fail the commits, and the next run then repeats records.
+        commits.exceptionally(_ -> null).join();
       }
       throw e;
     }
@@ -324,12 +321,27 @@ public final class ConsumeCommand implements Callable<Integer> {
     }
   }
 
+  /** A poll lasts for as long as the program that reads the output needs for its records. */
+  private void flushWithinPoll(RecordOutput output, List<ConsumedStream> consumed) {
+    if (output.needsFlush()) {
+      consumed.getFirst().getPrinter().flush();
+      if (System.nanoTime() - lastSaveNanos >= MAX_UNSAVED_NANOS) {
+        try {
+          savePositions(consumed);
+        } catch (IOException e) {
+          throw new UncheckedIOException(e.getMessage(), e);
+        }
+      }
+    }
+  }
+
   /** All printers share one output. */
-  private static void savePositions(List<ConsumedStream> consumed) throws IOException {
+  private void savePositions(List<ConsumedStream> consumed) throws IOException {
     consumed.getFirst().getPrinter().flush();
     for (ConsumedStream stream : consumed) {
       stream.savePosition();
     }
+    lastSaveNanos = System.nanoTime();
   }
 
   /** Saturates. */

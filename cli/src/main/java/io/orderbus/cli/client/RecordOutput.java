@@ -17,6 +17,9 @@ final class RecordOutput extends BufferedOutputStream {
 
   private static final int BUFFER_BYTES = 256 << 10;
 
+  /** The capacity of a pipe. A larger write could block for long after its first part is read. */
+  private static final int FLUSH_BYTES = 64 << 10;
+
   private final Sync sync;
   private boolean hasUnsyncedBytes;
 
@@ -42,6 +45,10 @@ final class RecordOutput extends BufferedOutputStream {
   public synchronized void write(byte[] bytes, int index, int length) throws IOException {
     hasUnsyncedBytes = true;
     super.write(bytes, index, length);
+  }
+
+  boolean needsFlush() {
+    return count >= FLUSH_BYTES;
   }
 
   /** Flushes and syncs all that was written. */

@@ -30,6 +30,7 @@ final class RecordPrinter implements RecordHandler {
   private String streamField = "";
   private boolean printsMetadata;
   private long recordCount;
+  private Runnable recordListener = () -> {};
   private @Nullable OrderbusException failure;
 
   /** The reader's position at the first record or event that was omitted, with all later ones. */
@@ -56,6 +57,11 @@ final class RecordPrinter implements RecordHandler {
   /** Adds the fields of a reader with record metadata to each JSON record. */
   void printMetadata() {
     printsMetadata = true;
+  }
+
+  /** Sets what runs before each printed record, while {@link #getPosition} is that record's. */
+  void setRecordListener(Runnable listener) {
+    recordListener = listener;
   }
 
   long getEndOffset() {
@@ -95,6 +101,7 @@ final class RecordPrinter implements RecordHandler {
   @Override
   public void handleRecord(long offset, long timestampMicros, ByteBuffer payload) {
     if (checkBeforeEnd(offset < endOffset, timestampMicros)) {
+      recordListener.run();
       byte[] bytes = new byte[payload.remaining()];
       payload.get(payload.position(), bytes);
       switch (format) {

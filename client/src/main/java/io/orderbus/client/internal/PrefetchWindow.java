@@ -10,6 +10,13 @@ import java.util.concurrent.TimeUnit;
 final class PrefetchWindow {
   static final int MIN_BYTES = 2 << 20;
   static final int MAX_BYTES = 64 << 20;
+
+  /**
+   * A client's further readers have the reduced minimum, so that all minimums are under 384 MiB.
+   */
+  private static final int MAX_FULL_WINDOW_COUNT = 64;
+
+  private static final int REDUCED_MIN_BYTES = 64 << 10;
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /**
@@ -19,10 +26,18 @@ final class PrefetchWindow {
 
   private long intervalStartNanos;
   private long intervalStartBytes;
-  private int sizeBytes = MIN_BYTES;
+  private final int minBytes;
+  private int sizeBytes;
 
-  PrefetchWindow(long nowNanos) {
+  PrefetchWindow(long nowNanos, int otherReaderCount) {
     intervalStartNanos = nowNanos;
+    minBytes = otherReaderCount < MAX_FULL_WINDOW_COUNT ? MIN_BYTES : REDUCED_MIN_BYTES;
+    sizeBytes = minBytes;
+  }
+
+  /** Credit is granted in steps of at least this size. */
+  int getCreditStepBytes() {
+    return minBytes / 4;
   }
 
   /** Returns the size of the window, given the total that the application has consumed. */
@@ -31,7 +46,7 @@ final class PrefetchWindow {
     if (elapsedNanos >= INTERVAL_NANOS) {
       double coveredBytes =
           (double) (consumedBytes - intervalStartBytes) * COVERED_NANOS / elapsedNanos;
-      sizeBytes = (int) Math.max(MIN_BYTES, Math.min(MAX_BYTES, coveredBytes));
+      sizeBytes = (int) Math.max(minBytes, Math.min(MAX_BYTES, coveredBytes));
       intervalStartNanos = nowNanos;
       intervalStartBytes = consumedBytes;
     }

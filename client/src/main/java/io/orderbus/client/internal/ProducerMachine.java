@@ -542,16 +542,30 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
       return;
     }
     if (closeTimer == null) {
-      closeTimer = eventLoop.schedule(CLOSE_GRACE_NANOS, this::finishClose);
+      sessions.getPendingCloses().addClose();
+      closeTimer = eventLoop.schedule(CLOSE_GRACE_NANOS, this::handleCloseTimeout);
     }
     endEpoch(/* writeTimedOut= */ false);
   }
 
+  private void handleCloseTimeout() {
+    long remainingNanos =
+        sessions.getPendingCloses().getRemainingNanos(eventLoop, CLOSE_GRACE_NANOS);
+    if (remainingNanos > 0) {
+      closeTimer = eventLoop.schedule(remainingNanos, this::handleCloseTimeout);
+    } else {
+      finishClose();
+    }
+  }
+
   private void finishClose() {
-    phase = Phase.CLOSED;
     if (closeTimer != null) {
       closeTimer.cancel();
+      sessions
+          .getPendingCloses()
+          .removeClose(eventLoop, /* hasEndedEpoch= */ phase != Phase.ENDING);
     }
+    phase = Phase.CLOSED;
     leaveEpoch();
     endedEpochs.forEach(EndedEpoch::stop);
     sessions.removeProducer(producerId);

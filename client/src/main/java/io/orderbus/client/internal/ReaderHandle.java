@@ -35,9 +35,11 @@ import org.jspecify.annotations.Nullable;
  * close on another thread never releases the bytes that a handler is reading.
  */
 final class ReaderHandle implements StreamReader {
-  /** The tasks of the reader's state machine. Both run on the event loop. */
+  /** The reader's state machine. Its methods run on the event loop. */
   interface Machine {
-    /** Runs as entries are consumed. */
+    int getCreditStepBytes();
+
+    /** Runs each time that {@link #getCreditStepBytes} are consumed. */
     void grantCredits();
 
     void stop();
@@ -59,6 +61,7 @@ final class ReaderHandle implements StreamReader {
   private final long startMicros;
   private final KnownResets resets = new KnownResets();
   private final TagFilter tags;
+  private final int creditStepBytes;
   private final Runnable creditTask;
   private final Runnable closeTask;
   private final Queue<Delivery> deliveries = new ConcurrentLinkedQueue<>();
@@ -129,6 +132,7 @@ final class ReaderHandle implements StreamReader {
     this.nextOffset = start.offset();
     this.nextIndex = Math.max(1, start.index());
     this.tags = new TagFilter(options.getTags());
+    this.creditStepBytes = machine.getCreditStepBytes();
     this.creditTask = machine::grantCredits;
     this.closeTask = machine::stop;
   }
@@ -476,7 +480,7 @@ final class ReaderHandle implements StreamReader {
     nextIndex = entry.getIndex() + 1;
     long totalBytes = consumedBytes.addAndGet(entry.getLength());
     delivery.release();
-    if (totalBytes - creditedBytes >= ReaderMachine.CREDIT_STEP_BYTES) {
+    if (totalBytes - creditedBytes >= creditStepBytes) {
       creditedBytes = totalBytes;
       eventLoop.execute(creditTask);
     }

@@ -27,9 +27,6 @@ import org.slf4j.LoggerFactory;
  */
 final class ReaderMachine
     implements SessionTable.Participant, BrokerSelector.Sessions, ReaderHandle.Machine {
-  /** Credit is granted in steps of at least this size. */
-  static final int CREDIT_STEP_BYTES = PrefetchWindow.MIN_BYTES / 4;
-
   private static final Logger LOGGER = LoggerFactory.getLogger(ReaderMachine.class);
 
   /** The reader fails after this many invalid entries in a row, each from the next broker. */
@@ -101,7 +98,8 @@ final class ReaderMachine
       long readerEpoch) {
     context.reserveMemory();
     this.eventLoop = context.getEventLoop();
-    this.window = new PrefetchWindow(eventLoop.getTimeNanos());
+    this.window =
+        new PrefetchWindow(eventLoop.getTimeNanos(), context.getSessions().getReaderCount());
     this.sessions = context.getSessions();
     this.route = route;
     this.options = options;
@@ -296,7 +294,8 @@ final class ReaderMachine
       watermarks.handleTick(
           nowNanos,
           nextOffset == tickOffset
-              && (nextOffset >= handle.getKnownEndOffset() || getFreeBytes() < CREDIT_STEP_BYTES));
+              && (nextOffset >= handle.getKnownEndOffset()
+                  || getFreeBytes() < getCreditStepBytes()));
       tickOffset = nextOffset;
     }
     idleTimer.handleTick(nowNanos);
@@ -345,6 +344,11 @@ final class ReaderMachine
   public void stop() {
     stopRequests();
     sessions.removeParticipant(this);
+  }
+
+  @Override
+  public int getCreditStepBytes() {
+    return window.getCreditStepBytes();
   }
 
   @Override
@@ -488,7 +492,7 @@ final class ReaderMachine
 
   private void grantCredit(BrokerLink broker, Subscription subscription) {
     int grantBytes = (int) (getFreeBytes() - subscription.creditBytes);
-    if (grantBytes >= CREDIT_STEP_BYTES) {
+    if (grantBytes >= getCreditStepBytes()) {
       subscription.creditBytes += grantBytes;
       broker.send(new ClientMessage.GrantCredit(subscription.id, grantBytes));
     }

@@ -67,6 +67,7 @@ final class SessionTable {
 
   private final RouteChanges routeChanges = new RouteChanges();
   private final QuotaLimit quota = new QuotaLimit();
+  private final PendingCloses pendingCloses = new PendingCloses();
   private Runnable activityListener = () -> {};
   private int readerCount;
   private int reservedReaderCount;
@@ -80,6 +81,14 @@ final class SessionTable {
 
   QuotaLimit getQuota() {
     return quota;
+  }
+
+  PendingCloses getPendingCloses() {
+    return pendingCloses;
+  }
+
+  int getReaderCount() {
+    return readerCount;
   }
 
   RouteChanges getRouteChanges() {

@@ -9,7 +9,7 @@ class PrefetchWindowTest {
 
   @Test
   void growsWhileItLimitsTheReaderAndShrinksWhenTheReaderStops() {
-    PrefetchWindow window = new PrefetchWindow(0);
+    PrefetchWindow window = new PrefetchWindow(0, /* otherReaderCount= */ 0);
     long consumedBytes = 0;
     int sizeBytes = window.updateSize(0, 0);
     assertThat(sizeBytes).isEqualTo(PrefetchWindow.MIN_BYTES);

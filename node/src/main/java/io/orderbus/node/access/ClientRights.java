@@ -58,10 +58,10 @@ public record ClientRights(
                           && grant.producers.matches(right.producerName()));
       case READ -> matchesAny(read, stream);
       case ADMINISTER -> matchesAny(administer, stream);
+      case LIST_READERS -> includes(Right.MONITOR) || matchesAny(read, stream);
       case LOOK_UP ->
-          monitor
+          includes(Right.MONITOR)
               || matchesAny(read, stream)
-              || matchesAny(administer, stream)
               || append.stream().anyMatch(grant -> grant.streams.matches(stream));
       case MONITOR -> monitor || !administer.isEmpty();
       case ADMINISTER_CLUSTER -> administer.contains(NamePattern.ANY);

@@ -37,7 +37,9 @@ public sealed interface Permission {
     APPEND,
     READ,
     ADMINISTER,
-    /** Implied by any other right on the stream. */
+    /** Implied by {@link #READ} or {@link #MONITOR}. */
+    LIST_READERS,
+    /** Implied by any other right on the stream, and by {@link #MONITOR}. */
     LOOK_UP,
     /** Implied by {@link #ADMINISTER} on any stream. */
     MONITOR,
@@ -75,6 +77,7 @@ public sealed interface Permission {
         case APPEND -> "append to stream %s as producer %s".formatted(streamName, producerName);
         case READ -> "read stream " + streamName;
         case ADMINISTER -> "administer stream " + streamName;
+        case LIST_READERS -> "list the readers of stream " + streamName;
         case LOOK_UP -> "use stream " + streamName;
         case MONITOR -> "monitor the cluster";
         case ADMINISTER_CLUSTER -> "administer the cluster";

@@ -68,7 +68,7 @@ public final class Permissions {
       case Command.GetEndOffset get -> new RightById(Action.LOOK_UP, get.streamId());
       case Command.CheckEpoch check -> new RightById(Action.READ, check.streamId());
       case Command.FindProducerName find -> new RightById(Action.READ, find.streamId());
-      case ReaderCommands.ListReaders list -> new RightById(Action.LOOK_UP, list.streamId());
+      case ReaderCommands.ListReaders list -> new RightById(Action.LIST_READERS, list.streamId());
       case ReaderCommands.ClaimReader claim -> new RightById(Action.READ, claim.streamId());
       case ReaderCommands.CommitReader commit -> new RightById(Action.READ, commit.streamId());
       case ReaderCommands.DeleteReader delete -> new RightById(Action.READ, delete.streamId());

@@ -2,12 +2,14 @@ package io.orderbus.simulation.archive;
 
 import static io.orderbus.simulation.archive.ArchiveCluster.STREAM;
 import static io.orderbus.simulation.archive.ArchiveCluster.TIMEOUT;
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.orderbus.broker.offline.ClusterRestorer.GapPolicy;
 import io.orderbus.client.NamedReader;
+import io.orderbus.client.NamedReaders;
 import io.orderbus.client.OrderbusException;
 import io.orderbus.client.OrderbusException.Code;
 import io.orderbus.client.Producer;
@@ -16,12 +18,17 @@ import io.orderbus.client.StreamReader;
 import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.Message;
+import io.orderbus.protocol.message.ReaderCommands;
 import io.orderbus.simulation.cluster.CommandSender;
+import io.orderbus.transport.Cancellable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The positions that readers store in their stream's log. */
 final class NamedReaderTest {
@@ -88,16 +95,7 @@ final class NamedReaderTest {
   @Test
   void ignoresLateCopiesOfAllEarlierRequests() {
     List<Command> commands = new ArrayList<>();
-    venue
-        .cluster
-        .getNetwork()
-        .addObserver(
-            (source, _, message) -> {
-              if (source.equals(venue.clientHost.getName())
-                  && message instanceof Message.Request(_, Command.ReaderCommand command)) {
-                commands.add(command);
-              }
-            });
+    observeCommands(commands::add);
     venue.appendRecords(gateway, 10);
     commitAfterPoll(openReader(venue), 9);
     venue.waitForResult(venue.client.getNamedReaders().deleteReaderAsync(STREAM, NAME));
@@ -114,6 +112,81 @@ final class NamedReaderTest {
       assertThat(listReaders(venue)).extracting(NamedReader::offset).containsExactly(5L);
     }
     commitAfterPoll(reader, 6);
+  }
+
+  @Test
+  void ignoresALateCopyOfTheClaimThatCreatedADeletedName() {
+    List<Command> commands = new ArrayList<>();
+    observeCommands(commands::add);
+    setPosition(venue, 7);
+    venue.waitForResult(venue.client.getNamedReaders().deleteReaderAsync(STREAM, NAME));
+
+    var sender =
+        new CommandSender(venue.cluster.startClient("a"), venue.cluster.getServer("broker-a1"));
+    for (Command command : List.copyOf(commands).reversed()) {
+      venue.waitForResult(sender.sendCommand(command));
+      assertThat(listReaders(venue)).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void appliesAChangeOnceIfItsAnswerIsLost(boolean isDeletion, boolean changesOwner) {
+    venue.appendRecords(gateway, 10);
+    setPosition(venue, 0);
+    var other = new ArchiveCluster(venue.cluster);
+    List<Cancellable> cuts = new ArrayList<>();
+    String host = venue.clientHost.getName();
+    observeCommands(
+        command -> {
+          if (cuts.isEmpty() && !(command instanceof ReaderCommands.ListReaders)) {
+            cuts.add(venue.cluster.getNetwork().cutRoutes((_, target) -> target.equals(host)));
+          }
+        });
+    NamedReaders readers = venue.client.getNamedReaders();
+    CompletableFuture<?> change =
+        isDeletion
+            ? readers.deleteReaderAsync(STREAM, NAME)
+            : readers.setPositionAsync(STREAM, NAME, 2);
+    venue.cluster.runFor(ofMillis(50));
+    StreamReader reader = openReader(other);
+    commitAfterPoll(reader, 5);
+    if (changesOwner) {
+      venue.clientHost.setPaused(true);
+      venue.restartBrokers();
+      venue.clientHost.setPaused(false);
+    }
+
+    venue
+        .cluster
+        .getNetwork()
+        .resetConnections((source, target) -> source.equals(host) || target.equals(host));
+    cuts.getFirst().cancel();
+    venue.cluster.waitUntil("the change", TIMEOUT, change::isDone);
+
+    assertThat(listReaders(other)).extracting(NamedReader::offset).containsExactly(5L);
+    if (changesOwner) {
+      assertFailure(() -> venue.waitForResult(change), Code.UNAVAILABLE);
+    } else {
+      venue.waitForResult(change);
+    }
+    commitAfterPoll(reader, 6);
+  }
+
+  @Test
+  void keepsTheRunningInstanceIfAnOpenExceedsTheClientsLimit() {
+    venue.appendRecords(gateway, 1);
+    StreamReader running = openReader(venue);
+    var full = new ArchiveCluster(venue.cluster);
+    for (int count = 1; count < Limits.MAX_SUBSCRIPTIONS; count++) {
+      full.openReader(1);
+    }
+
+    var lastOpen = full.client.openReaderAsync(STREAM, 1);
+    assertFailure(() -> openReader(full), Code.LIMIT_EXCEEDED);
+
+    full.waitForResult(lastOpen);
+    commitAfterPoll(running, 1);
   }
 
   @Test
@@ -165,6 +238,19 @@ final class NamedReaderTest {
 
     assertFailure(() -> openReader(venue), Code.LIMIT_EXCEEDED);
     assertThat(listReaders(venue)).hasSize(Limits.MAX_NAMED_READERS_PER_STREAM);
+  }
+
+  private void observeCommands(Consumer<Command> observer) {
+    venue
+        .cluster
+        .getNetwork()
+        .addObserver(
+            (source, _, message) -> {
+              if (source.equals(venue.clientHost.getName())
+                  && message instanceof Message.Request(_, Command.ReaderCommand command)) {
+                observer.accept(command);
+              }
+            });
   }
 
   private void commitAfterPoll(StreamReader reader, long offset) {

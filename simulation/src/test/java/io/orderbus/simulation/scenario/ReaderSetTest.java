@@ -168,6 +168,32 @@ final class ReaderSetTest {
     assertThat(allocatedBytes).isLessThan(recordCount);
   }
 
+  @ParameterizedTest
+  @EnumSource(Order.class)
+  void stopsWithinAnEntryAtAReaderThatItsHandlerRemoves(Order order) {
+    ReaderSet readers = client.createReaderSet(order);
+    StreamReader reader = openReader(0, OPTIONS);
+    readers.addReader(reader, (_, _, _) -> readers.removeReader(reader));
+    cluster.runFor(ofSeconds(1));
+    producers.getFirst().append(3, 20);
+
+    pollFor(readers, ofSeconds(1));
+
+    assertThat(reader.getNextOffset()).isOne();
+  }
+
+  @Test
+  void advancesTheWatermarkOfAReaderWithEventsBeyondTheEnd() {
+    StreamReader reader =
+        openReader(
+            0,
+            ReaderOptions.fromOffset(5).withProducerEvents().withWatermarkInterval(ofMillis(20)));
+
+    cluster.runFor(ofSeconds(2));
+
+    assertThat(reader.getWatermarkMicros()).isGreaterThan(cluster.getTimeNanos() / 1000 - 100_000);
+  }
+
   @Test
   void refusesAReaderThatCouldStopTheMergeOrIsInAnotherSet() {
     ReaderSet readers = client.createReaderSet(Order.TIMESTAMP);

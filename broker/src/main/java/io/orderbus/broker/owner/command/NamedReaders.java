@@ -22,6 +22,7 @@ import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.protocol.statistics.ReaderStatistics;
 import io.orderbus.protocol.statistics.StreamStatistics.Lag;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -37,11 +38,19 @@ public final class NamedReaders {
   /** From this level on, a row stores its start time and its owner. */
   private static final int EXTENDED_ROW_LEVEL = 6;
 
+  private static final int MAX_RECENT_CHANGE_COUNT = 32;
+
   private final StreamContext stream;
   private final Sequencer sequencer;
 
   /** No reader was deleted from this index on. It is 0 before this owner's first command. */
   private long deletionEndIndex;
+
+  /**
+   * The latest settings and deletions that took effect. A copy of one can find the row of a later
+   * instance, from which its client could not tell that.
+   */
+  private final LinkedHashMap<ReaderCommand, Result> recentChanges = new LinkedHashMap<>();
 
   NamedReaders(StreamContext stream, Sequencer sequencer) {
     this.stream = stream;
@@ -61,6 +70,10 @@ public final class NamedReaders {
   Supplier<Result> orderCommand(ReaderCommand command) {
     if (deletionEndIndex == 0) {
       deletionEndIndex = sequencer.getNextPosition().index();
+    }
+    Result earlierResult = recentChanges.get(command);
+    if (earlierResult != null) {
+      return toSupplier(earlierResult);
     }
     return switch (command) {
       case ClaimReader claim -> toSupplier(orderClaim(claim));
@@ -132,7 +145,11 @@ public final class NamedReaders {
             kept != null ? kept.startMicros() : storesExtendedRows() ? claim.startMicros() : 0,
             chooseOwnerDigest(row, claim.caller(), isOpen));
     sequencer.appendReaderChange(new PutReader(claimed));
-    return new Result.ReaderClaimed(claimed);
+    var result = new Result.ReaderClaimed(claimed);
+    if (claim.replacesPosition()) {
+      recordChange(claim, result);
+    }
+    return result;
   }
 
   /**
@@ -210,8 +227,16 @@ public final class NamedReaders {
     if (row != null) {
       sequencer.appendReaderChange(new RemoveReader(row.name()));
       deletionEndIndex = sequencer.getNextPosition().index();
+      recordChange(delete, new Result.Done());
     }
     return new Result.Done();
+  }
+
+  private void recordChange(ReaderCommand command, Result result) {
+    recentChanges.put(command, result);
+    if (recentChanges.size() > MAX_RECENT_CHANGE_COUNT) {
+      recentChanges.pollFirstEntry();
+    }
   }
 
   private boolean storesExtendedRows() {

@@ -1,6 +1,5 @@
 package io.orderbus.broker.owner.command;
 
-import io.orderbus.broker.log.ProducerTable;
 import io.orderbus.broker.owner.command.SharedSearches.Search;
 import io.orderbus.broker.read.LogCursor;
 import io.orderbus.broker.role.StreamContext;
@@ -15,6 +14,7 @@ import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.message.Result.ProducerNamed;
 import io.orderbus.transport.Cancellable;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -25,13 +25,18 @@ import java.util.function.Consumer;
 final class ProducerNameResolver {
   private final StreamContext stream;
   private final SharedSearches searches = new SharedSearches();
+  private final EpochNames decodedNames;
 
   ProducerNameResolver(StreamContext stream) {
     this.stream = stream;
+    this.decodedNames = new EpochNames(stream.broker().eventLoop());
   }
 
   void findName(FindProducerName query, Consumer<Result> callback) {
-    Optional<String> name = stream.log().getProducers().findNameOfEpoch(query.producerEpoch());
+    Optional<String> name =
+        decodedNames
+            .findName(query.producerEpoch())
+            .or(() -> stream.log().getProducers().findNameOfEpoch(query.producerEpoch()));
     if (name.isPresent()) {
       callback.accept(new ProducerNamed(name.get()));
     } else if (query.offset() >= stream.log().getCommitOffset()) {
@@ -43,6 +48,7 @@ final class ProducerNameResolver {
 
   void close() {
     searches.close();
+    decodedNames.clear();
   }
 
   private static Failure createMismatchFailure(FindProducerName query) {
@@ -96,18 +102,16 @@ final class ProducerNameResolver {
     }
 
     private Optional<String> findNameIn(Entry entry) {
-      return switch (entry.getType()) {
-        case PRODUCER_OPENED, PRODUCER_CLOSED ->
-            Optional.of(ProducerState.CODEC.decode(entry.getBody()))
-                .filter(
-                    row ->
-                        row.epochs().stream()
-                            .anyMatch(epoch -> epoch.producerEpoch() == query.producerEpoch()))
-                .map(ProducerState::name);
-        case CHECKPOINT ->
-            new ProducerTable(Checkpoint.decodeEntry(entry)).findNameOfEpoch(query.producerEpoch());
-        default -> Optional.empty();
-      };
+      // Another search may have decoded the row meanwhile.
+      if (decodedNames.findName(query.producerEpoch()).isEmpty()) {
+        switch (entry.getType()) {
+          case PRODUCER_OPENED, PRODUCER_CLOSED ->
+              decodedNames.addRows(List.of(ProducerState.CODEC.decode(entry.getBody())));
+          case CHECKPOINT -> decodedNames.addRows(Checkpoint.decodeEntry(entry).producers());
+          default -> {}
+        }
+      }
+      return decodedNames.findName(query.producerEpoch());
     }
 
     private void complete(Result result) {
