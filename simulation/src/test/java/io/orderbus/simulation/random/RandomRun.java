@@ -73,6 +73,7 @@ final class RandomRun {
       EnumSet.of(FaultKind.OBJECT_STORE, FaultKind.OBJECT_STORE_CUT, FaultKind.WRONG_BUCKET);
 
   private static final double REPAIRED_FAULT_PROBABILITY = 0.15;
+  private static final double RIGHTS_PROBABILITY = 0.3;
   private static final double RETENTION_PROBABILITY = 0.25;
   private static final double IDLE_FAULT_PROBABILITY = 0.25;
   private static final double LONG_FAULT_PROBABILITY = 0.15;
@@ -91,6 +92,8 @@ final class RandomRun {
   private final Set<String> targetsAtSpillLimit = new HashSet<>();
   private final int sendQueueBytes;
   private final StartLevel level;
+  private final Sampler rightsSampler;
+  private final boolean checksRights;
   private long traceHash;
 
   /** Whether a target has been at its spill limit since the previous recovery. */
@@ -101,12 +104,15 @@ final class RandomRun {
   private RandomRun(long seed, StartLevel level) {
     this.level = level;
     sampler = new Sampler(new SplittableRandom(seed).split());
+    // A generator of its own leaves the other runs' draws unchanged.
+    rightsSampler = new Sampler(new SplittableRandom(~seed).split());
+    checksRights = level == StartLevel.CURRENT && rightsSampler.drawBoolean(RIGHTS_PROBABILITY);
     cluster =
         new SimulatedCluster(
             seed,
             sampler.drawClusterConfig(),
             level == StartLevel.CURRENT
-                ? _ -> {}
+                ? (checksRights ? RevocationDriver::prepareCluster : _ -> {})
                 : created -> UpgradeDriver.prepareCluster(created, level.featureLevel));
     LOG.info("seed={}, {}", seed, cluster.getConfig());
     cluster.getNetwork().addObserver(this::recordMessage);
@@ -150,6 +156,8 @@ final class RandomRun {
         level == StartLevel.CURRENT
             ? Optional.empty()
             : Optional.of(new UpgradeDriver(cluster, sampler, level.featureLevel));
+    Optional<RevocationDriver> revocations =
+        checksRights ? Optional.of(new RevocationDriver(cluster, rightsSampler)) : Optional.empty();
     FaultSchedule faults = new FaultSchedule(cluster, sampler, injector, hosts);
     cluster.runFor(Duration.ofSeconds(sampler.drawInt(3, 9)));
     workload.stopProducerChanges();
@@ -173,6 +181,7 @@ final class RandomRun {
     if (sampler.drawBoolean(REPAIRED_FAULT_PROBABILITY)) {
       verifyRestartAfterRepair();
     }
+    revocations.ifPresent(RevocationDriver::finishRevocations);
     statusCheck.stopPolling();
     workload.stopRequests();
     cluster.verifyHistories();

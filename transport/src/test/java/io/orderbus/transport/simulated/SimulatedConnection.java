@@ -92,6 +92,11 @@ final class SimulatedConnection implements Connection {
   }
 
   @Override
+  public String getPeerSerialNumber() {
+    return SimulatedNetwork.SERIAL_NUMBER;
+  }
+
+  @Override
   public String getPeerHost() {
     return remoteHost;
   }

@@ -48,6 +48,9 @@ public final class SimulatedNetwork {
     void handleSend(String sourceHost, String destinationHost, Message message, int byteCount);
   }
 
+  /** That of every process's certificate. */
+  public static final String SERIAL_NUMBER = "1";
+
   private static final int SMALL_MTU_BYTES = 1400;
 
   private final Simulator simulator;
