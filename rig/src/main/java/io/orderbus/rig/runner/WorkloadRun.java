@@ -60,6 +60,8 @@ final class WorkloadRun {
   /** The tmpfs holds each record's object bytes, and its rows in the clients' histories. */
   private static final double MEMORY_BYTES_PER_PAYLOAD_BYTE = 1.6;
 
+  private static final double SPILL_BYTES_PER_PAYLOAD_BYTE = 1.2;
+
   private static final long WORKER_HEAP_MEBIBYTES = 512;
   private static final long WORKER_HEAP_RESERVE_MEBIBYTES = 3584;
 
@@ -259,6 +261,15 @@ final class WorkloadRun {
             * (MEMORY_BYTES_PER_PAYLOAD_BYTE + getRegionCount() - 1));
   }
 
+  /** Each zone has a copy, with its framing. */
+  private long estimateSpillMemoryBytes() {
+    long payloadBytes =
+        serverDirectory.equals(memoryDirectory)
+            ? workload.getSpillBytes(options.workload.rateFactor)
+            : 0;
+    return (long) (payloadBytes * SPILL_BYTES_PER_PAYLOAD_BYTE * Zone.values().length);
+  }
+
   private int getRegionCount() {
     return workload.standby() == null ? 1 : 2;
   }
@@ -394,7 +405,7 @@ final class WorkloadRun {
         allRegions.servers().stream().map(Deployment.Server::plan).toList();
     SelectorResolver resolver = SelectorResolver.create(allServers, load);
     List<Machine> machines = servers.stream().map(s -> testbed.getMachine(s.name())).toList();
-    MemoryBallast.start(estimateMemoryBytes());
+    MemoryBallast.start(estimateMemoryBytes() + estimateSpillMemoryBytes());
     assignment.getZoneCores(null).confineProcess(ProcessHandle.current().pid());
     for (WorkerPlan worker : load.getWorkers()) {
       testbed

@@ -1,5 +1,7 @@
 package io.orderbus.rig.workload;
 
+import java.util.Objects;
+import java.util.stream.Stream;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -54,12 +56,35 @@ public record Workload(
 
   /** Returns the payload bytes of the whole run. */
   public long getPayloadBytes(double rateFactor) {
+    return sumPayloadBytes(-warmupNanos, durationNanos, rateFactor);
+  }
+
+  /**
+   * Returns an upper bound of the payload bytes that each zone spills. Those are the bytes of the
+   * object store's faults, since a drain may not end before the next fault.
+   */
+  public long getSpillBytes(double rateFactor) {
+    return faults.stream()
+        .filter(Workload::affectsObjectStore)
+        .mapToLong(
+            fault -> {
+              long lengthNanos = Objects.requireNonNullElse(fault.durationNanos(), durationNanos);
+              long endNanos = Math.min(durationNanos, fault.atNanos() + lengthNanos);
+              return sumPayloadBytes(fault.atNanos(), endNanos, rateFactor);
+            })
+        .sum();
+  }
+
+  private static boolean affectsObjectStore(Fault fault) {
+    return Stream.of(fault.target(), fault.peer())
+        .anyMatch(selector -> selector != null && selector.role() == Selector.Role.OBJECT_STORE);
+  }
+
+  private long sumPayloadBytes(long startNanos, long endNanos, double rateFactor) {
     double payloadBytes = 0;
     for (StreamGroup group : streamGroups) {
       double stepBytes = group.getBytesPerSecond() * INTEGRATION_STEP_NANOS / 1e9;
-      for (long timeNanos = -warmupNanos;
-          timeNanos < durationNanos;
-          timeNanos += INTEGRATION_STEP_NANOS) {
+      for (long timeNanos = startNanos; timeNanos < endNanos; timeNanos += INTEGRATION_STEP_NANOS) {
         payloadBytes += stepBytes * getRateMultiplier(group, timeNanos);
       }
     }

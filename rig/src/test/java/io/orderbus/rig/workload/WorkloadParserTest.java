@@ -32,6 +32,15 @@ class WorkloadParserTest {
   }
 
   @Test
+  void countsTheOutagesOfTheObjectStoreAsSpill() throws IOException {
+    Workload outage = WorkloadParser.parseFile(WORKLOADS.resolve("peak-long-outage.yaml"));
+    Workload zoneLoss = WorkloadParser.parseFile(WORKLOADS.resolve("peak-zone-loss.yaml"));
+
+    assertThat(outage.getSpillBytes(/* rateFactor= */ 1)).isEqualTo(40 * 300_000_000L);
+    assertThat(zoneLoss.getSpillBytes(/* rateFactor= */ 1)).isZero();
+  }
+
+  @Test
   void parsesTheExampleOfTheFormatDocument() throws IOException {
     String example = Files.readString(WORKLOADS.resolve("FORMAT.md")).split("```(yaml)?", -1)[1];
     Workload workload = WorkloadParser.parseText(example);
