@@ -4,6 +4,7 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 
 ## Producers and sessions
 
+- [Ordinary stalls renewed the overload limit forever](stalls-renew-overload-limit.md)
 - [An attach above the last sequence suppressed acknowledgements](attach-ahead-suppresses-acks.md)
 - [A listener that blocks hangs its client (open)](blocked-listener-hangs-client.md)
 - [A follower took a new generation's first epoch for a past one](epoch-reached-too-early.md)
@@ -273,6 +274,7 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 
 ## Commands, configuration and examples
 
+- [The rig's prewritten memory omitted the spill](rig-omits-spill-memory.md)
 - [A server ignored a change of its cpuset](cpuset-change-ignored.md)
 - [The kernel killed a broker that had passed its memory check](memory-limit-kills-broker.md)
 - [`produce` committed a file of the JDK](closed-standard-input.md)

@@ -1,9 +1,9 @@
 package io.orderbus.rig.workload;
 
-import java.util.Objects;
-import java.util.stream.Stream;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -56,6 +56,9 @@ public final class AdmissionControl {
   /** The last drop while the oldest write was prompt. */
   private long promptDropNanos;
 
+  /** The last tick at which the oldest write was prompt. */
+  private long promptNanos;
+
   private boolean overloaded;
 
   /**
@@ -68,13 +71,14 @@ public final class AdmissionControl {
   /** Whether the producer has lacked a ready broker since its oldest write was last prompt. */
   private boolean failingOver;
 
-  /** When the backlog last reached half of the overload limit. */
+  /** When the overload limit was last {@link #isOverloadLimitUsed used}. */
   private long limitUsedNanos;
 
   public AdmissionControl(long writeTimeoutNanos, long nowNanos) {
     this.writeTimeoutNanos = writeTimeoutNanos;
     this.lateLatencyNanos = writeTimeoutNanos / 30;
     this.lastAckNanos = nowNanos;
+    this.promptNanos = nowNanos;
     this.promptDropNanos = nowNanos - writeTimeoutNanos;
   }
 
@@ -137,10 +141,13 @@ public final class AdmissionControl {
       promptDropNanos = nowNanos;
     }
     ageNanos = newAgeNanos;
+    if (ageNanos < lateLatencyNanos) {
+      promptNanos = nowNanos;
+    }
     throttled = nowNanos - promptDropNanos < ageNanos + lateLatencyNanos;
     queueDelayNanos = Math.min(queueDelayNanos, ageNanos);
     surging = backlogBytes > MIN_SURGE_RATIO * promptRate * ageNanos;
-    if (overloaded ? backlogBytes >= getOverloadLimit() / 2 : isOverload(backlogBytes)) {
+    if (overloaded ? isOverloadLimitUsed(nowNanos, backlogBytes) : isOverload(backlogBytes)) {
       overloaded = true;
       limitUsedNanos = nowNanos;
     } else if (hasOverloadEnded(nowNanos, backlogBytes)) {
@@ -197,6 +204,15 @@ public final class AdmissionControl {
     // All producers behind one queue see the same delay, so none of them stays without a limit.
     return (isNearLimit || queueDelayNanos >= writeTimeoutNanos / (surging ? 3 : 2))
         && backlogBytes >= shareRate * ageNanos;
+  }
+
+  /**
+   * A short stall after prompt acknowledgements fills the limit too, at any capacity. So only a
+   * queueing delay counts, or a wait of the length that would start an overload in a surge.
+   */
+  private boolean isOverloadLimitUsed(long nowNanos, long backlogBytes) {
+    return backlogBytes >= getOverloadLimit() / 2
+        && (queueDelayNanos >= lateLatencyNanos || nowNanos - promptNanos >= writeTimeoutNanos / 3);
   }
 
   /**

@@ -2,8 +2,12 @@ package io.orderbus.client.internal.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AdmissionControlTest {
   private static final long TICK_MILLIS = 10;
@@ -114,6 +118,57 @@ class AdmissionControlTest {
     runIdleTicks(200);
 
     assertThat(admission.getLimitBytes()).isEqualTo(AdmissionControl.NO_LIMIT);
+  }
+
+  /** After the overload, the stream has four times the capacity that the producer needs. */
+  @ParameterizedTest
+  @CsvSource({"200, 1200", "300, 1200", "350, 1200", "200, 500", "300, 700"})
+  void endsOverloadLimitDespiteRepeatedStalls(long stallMillis, long periodMillis) {
+    Deque<Long> appendTimes = new ArrayDeque<>();
+    runQueue(appendTimes, 5000, /* writesPerMilli= */ 4);
+    assertThat(runQueue(appendTimes, 3000, 0.6)).as("refusals in the overload").isPositive();
+
+    int refusalCount = 0;
+    while (nowMillis < 30_000) {
+      refusalCount = nowMillis < 12_000 ? 0 : refusalCount;
+      refusalCount += runQueue(appendTimes, periodMillis - stallMillis, 4);
+      refusalCount += runQueue(appendTimes, stallMillis, 0);
+    }
+
+    assertThat(refusalCount).isZero();
+  }
+
+  /**
+   * Offers one write in each millisecond, and commits up to {@code writesPerMilli} that are 5 ms
+   * old. Returns the number of refusals.
+   */
+  private int runQueue(Deque<Long> appendTimes, long durationMillis, double writesPerMilli) {
+    long writeBytes = 10_000;
+    int refusalCount = 0;
+    double credit = 0;
+    for (long endMillis = nowMillis + durationMillis; nowMillis < endMillis; nowMillis++) {
+      if (appendTimes.size() * writeBytes < admission.getLimitBytes()) {
+        appendTimes.add(nowMillis);
+      } else {
+        refusalCount++;
+      }
+      credit = Math.min(4, credit + writesPerMilli);
+      for (;
+          credit >= 1 && !appendTimes.isEmpty() && nowMillis - appendTimes.element() >= 5;
+          credit--) {
+        appendTimes.remove();
+        ackedBytes += writeBytes;
+      }
+      if (nowMillis % TICK_MILLIS == 0) {
+        admission.update(
+            TimeUnit.MILLISECONDS.toNanos(nowMillis),
+            appendTimes.size() * writeBytes,
+            TimeUnit.MILLISECONDS.toNanos(
+                appendTimes.isEmpty() ? 0 : nowMillis - appendTimes.element()),
+            ackedBytes);
+      }
+    }
+    return refusalCount;
   }
 
   private void runSteadyLoad() {
