@@ -332,7 +332,7 @@ final class AcceptedLossTest {
 
     CompletableFuture<AppendResult.Outcome> outcome =
         cluster.startClient("a").getClient().getAppendOutcomeAsync(lostId);
-    assertThatThrownBy(() -> waitForResult(outcome)).hasMessageContaining("no such epoch");
+    assertThatThrownBy(() -> waitForResult(outcome)).hasMessageContaining("may have been committed");
   }
 
   @Test

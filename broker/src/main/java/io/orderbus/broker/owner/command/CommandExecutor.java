@@ -158,6 +158,13 @@ public final class CommandExecutor {
     switch (command) {
       case OpenProducer open ->
           answerFromRow(open.producerName(), producer -> getOpenResult(open, producer), callback);
+      // The producer would reject its writes beyond the last sequence, which may have been lost.
+      case CloseProducer close when close.producerEpoch() < generationStartIndex ->
+          callback.accept(
+              new Failure(
+                  ErrorCode.DATA_LOST,
+                  "a restore, an accepted loss or a promotion has ended producerEpoch=%d"
+                      .formatted(close.producerEpoch())));
       case CloseProducer close ->
           answerFromRow(close.producerName(), CommandExecutor::describeProducer, callback);
       case QueryOutcome query -> outcomes.resolve(query, callback);

@@ -12,7 +12,7 @@ import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.message.Result.WriteCommitted;
 import io.orderbus.protocol.message.Result.WriteNotCommitted;
-import io.orderbus.protocol.metadata.Origin;
+import io.orderbus.protocol.metadata.StreamMetadata;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -68,27 +68,23 @@ final class OutcomeResolver {
   }
 
   /**
-   * A producer epoch is at least its index, so those of the promoted cluster are above its origin.
+   * Returns whether a history that an origin has ended may have committed the write, which this log
+   * lacks. A producer epoch is at least its index, so those of this generation are above its start.
    */
-  private boolean mayBeLostByPromotion(QueryOutcome query, Optional<EpochSummary> found) {
-    return stream.getMetadata().getOrigins().reversed().stream()
-        .filter(Origin::isPromotion)
-        .findFirst()
-        .map(origin -> origin.getNextStart().index())
-        .filter(
-            startIndex ->
-                found.isEmpty()
-                    || (query.producerEpoch() < startIndex
-                        && query.sequence() > found.get().lastSequence()))
-        .isPresent();
+  private boolean mayBeLost(QueryOutcome query, Optional<EpochSummary> found) {
+    StreamMetadata metadata = stream.getMetadata();
+    return !metadata.getOrigins().isEmpty()
+        && (found.isEmpty()
+            || (query.producerEpoch() < metadata.getGenerationStartIndex()
+                && query.sequence() > found.get().lastSequence()));
   }
 
   private void handleEpoch(QueryOutcome query, Optional<EpochSummary> found, Search search) {
-    if (mayBeLostByPromotion(query, found)) {
+    if (mayBeLost(query, found)) {
       search.complete(
           new Failure(
               ErrorCode.DATA_LOST,
-              "the write is not in stream %s, but the primary before the promotion may have committed it"
+              "the write is not in stream %s, but may have been committed before the promotion, restore or accepted loss"
                   .formatted(stream.getMetadata().name())));
     } else if (found.isEmpty() || query.sequence() < found.get().firstSequence()) {
       search.complete(
