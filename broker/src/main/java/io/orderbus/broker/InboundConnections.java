@@ -161,6 +161,15 @@ final class InboundConnections implements ConnectionHandler {
               announcedTerm,
               peer.listAddresses(),
               announcedTerm.isPrimary() ? List.of() : listBrokerAddresses()));
+    } else if (peer.isConfigured() && !metadata.isUnused()) {
+      // A primary's broker with the key "primary" looks like a new standby's until it has metadata.
+      // Version 1 replaces that announcement, and precedes every stored term.
+      ClusterTerm first = ClusterTerm.NONE.resolveIds(peer.getLocalIncarnation());
+      connection.send(
+          AnnounceTerm.of(
+              first.withRole(first.number(), first.role(), /* newVersion= */ 1),
+              List.of(),
+              List.of()));
     }
   }
 

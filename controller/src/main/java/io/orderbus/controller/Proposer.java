@@ -159,7 +159,8 @@ final class Proposer {
     List<Change> changes =
         List.of(
             new Change.AcceptMetadataLoss(
-                VersionHistory.drawVersionAfterLoss(lostVersion, random)));
+                VersionHistory.drawVersionAfterLoss(lostVersion, random),
+                rollbackDetector.getRecordedTerm()));
     entryInFlight = true;
     consensus.replicate(changes, applied -> handleEntryResult(changes, applied));
   }

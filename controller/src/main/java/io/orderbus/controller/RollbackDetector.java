@@ -4,9 +4,11 @@ import io.orderbus.controller.ownership.HealthReport;
 import io.orderbus.controller.ownership.HealthReport.Observation;
 import io.orderbus.controller.state.ClusterState;
 import io.orderbus.protocol.message.ControllerMessage.Heartbeat;
+import io.orderbus.protocol.metadata.ClusterTerm;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.protocol.metadata.Segment;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
@@ -87,6 +89,14 @@ final class RollbackDetector {
             && newerHeartbeats.stream().allMatch(Heartbeat::acceptsOlderMetadata)
         ? newerHeartbeats.stream().mapToLong(Heartbeat::recordedVersion).max()
         : OptionalLong.empty();
+  }
+
+  /** Returns the latest term that the targets which accept the loss have stored, or NONE. */
+  ClusterTerm getRecordedTerm() {
+    return newerHeartbeats.stream()
+        .map(Heartbeat::recordedTerm)
+        .max(Comparator.comparingLong(ClusterTerm::number).thenComparingLong(ClusterTerm::version))
+        .orElse(ClusterTerm.NONE);
   }
 
   /** Returns the nodes that are ahead of this controller, in order. */

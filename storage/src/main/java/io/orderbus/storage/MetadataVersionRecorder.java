@@ -1,5 +1,7 @@
 package io.orderbus.storage;
 
+import io.orderbus.protocol.metadata.ClusterTerm;
+import io.orderbus.protocol.metadata.LostHistory;
 import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.metadata.StreamAttribute;
 import io.orderbus.protocol.metadata.StreamAttribute.BucketGeneration;
@@ -13,9 +15,10 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Stores each metadata version and its watermarks in the manifest, so that a later run exposes
- * controllers on old directories. Only watermarks and bucket generations share a delayed write:
- * they are frequent, and their loss is harmless until a file is reused, which writes the manifest.
+ * Stores each metadata version, its watermarks and its term in the manifest, so that a later run
+ * exposes controllers on old directories. Only watermarks and bucket generations share a delayed
+ * write: they are frequent, and their loss is harmless until a file is reused, which writes the
+ * manifest.
  */
 final class MetadataVersionRecorder {
   private static final Duration WATERMARK_DELAY = Duration.ofSeconds(1);
@@ -32,6 +35,7 @@ final class MetadataVersionRecorder {
 
   private boolean isWriteScheduled;
   private boolean recordsWatermarks;
+  private ClusterTerm term = ClusterTerm.NONE;
 
   MetadataVersionRecorder(Catalog catalog, EventLoop eventLoop) {
     this.catalog = catalog;
@@ -49,6 +53,7 @@ final class MetadataVersionRecorder {
       hasAdvanced |= previous != null && previous.offloadedIndex() < stream.offloadedIndex();
     }
     recordWatermarks(update);
+    recordTerm(update);
     if (!update.droppedTombstones().isEmpty()) {
       streamsById.keySet().removeIf(update.droppedTombstones()::containsId);
     }
@@ -74,6 +79,15 @@ final class MetadataVersionRecorder {
       (recordsWatermarks ? update.streams() : streamsById.values())
           .forEach(catalog.getWatermarkTable()::recordWatermark);
       recordsWatermarks = true;
+    }
+  }
+
+  private void recordTerm(MetadataUpdate update) {
+    if (update.term().version() > term.version()) {
+      term = update.term();
+    }
+    if (update.featureLevel() >= LostHistory.FEATURE_LEVEL) {
+      catalog.raiseTerm(term);
     }
   }
 

@@ -9,6 +9,7 @@ import io.orderbus.protocol.message.SpaceLevel;
 import io.orderbus.protocol.message.TargetMessage.RejectReason;
 import io.orderbus.protocol.message.TargetMessage.ReserveSessions;
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;
+import io.orderbus.protocol.metadata.ClusterTerm;
 import io.orderbus.protocol.metadata.DroppedTombstones;
 import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.metadata.StreamMetadata;
@@ -171,6 +172,11 @@ final class SegmentStore implements Closeable {
   /** See {@link Catalog#getStreamVersion}. */
   long getStreamVersion() {
     return catalog.getStreamVersion();
+  }
+
+  /** See {@link Catalog#getTerm}. */
+  ClusterTerm getTerm() {
+    return catalog.getTerm();
   }
 
   /** See {@link Catalog#compareAndRaiseStreamVersion}. */

@@ -23,6 +23,7 @@ import io.orderbus.protocol.message.ControllerMessage.RequestReport;
 import io.orderbus.protocol.message.PathStatus;
 import io.orderbus.protocol.message.UploadState;
 import io.orderbus.protocol.metadata.ClusterMetadata;
+import io.orderbus.protocol.metadata.ClusterTerm;
 import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.metadata.NodeInfo;
 import io.orderbus.protocol.metadata.RightsTable;
@@ -251,13 +252,13 @@ public final class StorageNode implements Node, AutoCloseable {
   private final class ControllerListener implements ControllerClient.Listener {
     @Override
     public Heartbeat createHeartbeat() {
+      // The acceptance ends once a controller has sent metadata that covers the recorded version.
+      boolean acceptsOlderMetadata = store.acceptsOlderMetadata() && metadata.getVersion() == 0;
       return new Heartbeat(
           info,
           metadata.getVersion(),
           store.getStreamVersion(),
-          // The acceptance ends once a controller has sent metadata that covers the recorded
-          // version.
-          store.acceptsOlderMetadata() && metadata.getVersion() == 0,
+          acceptsOlderMetadata,
           draining,
           List.of(),
           List.of(),
@@ -265,7 +266,8 @@ public final class StorageNode implements Node, AutoCloseable {
           List.of(),
           UploadState.IDLE,
           /* unaffectedStreamIds= */ List.of(),
-          PathStatus.IDLE);
+          PathStatus.IDLE,
+          acceptsOlderMetadata ? store.getTerm() : ClusterTerm.NONE);
     }
 
     @Override

@@ -11,6 +11,7 @@ import io.orderbus.archive.StreamDescriptor;
 import io.orderbus.broker.log.Continuation;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.UnsupportedFormatException;
+import io.orderbus.protocol.metadata.LostHistory;
 import io.orderbus.protocol.metadata.Snapshot;
 import io.orderbus.protocol.metadata.StreamAttribute;
 import io.orderbus.protocol.metadata.StreamAttribute.Origins;
@@ -178,21 +179,19 @@ public final class ClusterRestorer {
    * Stores the new cluster's first objects, and then admits it to the bucket. It can be repeated.
    *
    * @param incarnation that of the new cluster's controllers
-   * @return the highest stream id of the old cluster, deleted streams included. The new one must
-   *     not assign it again, since applications have it in the ids of their writes.
+   * @return a stream id above those of the old cluster, of which the bucket can lack the last. The
+   *     new one must not assign them again, since applications have them in the ids of their
+   *     writes.
    * @throws IllegalArgumentException if the new cluster's prefix has any other object
    */
   public int storePlans(List<StreamPlan> plans, long incarnation) {
-    int lastStreamId = StoredStream.findLastStreamId(bucket, oldClusterId);
+    int lastStreamId =
+        LostHistory.RESTORE.skipStreamIds(StoredStream.findLastStreamId(bucket, oldClusterId));
     String tombstoneKey = StreamDescriptor.formatTombstoneKey(newClusterId, lastStreamId);
-    boolean isLastDeleted =
-        plans.stream().noneMatch(plan -> plan.descriptor.streamId() == lastStreamId);
-    checkPrefixIsUnused(incarnation, plans, isLastDeleted ? Set.of(tombstoneKey) : Set.of());
+    checkPrefixIsUnused(incarnation, plans, Set.of(tombstoneKey));
     plans.stream().gather(Gatherers.mapConcurrent(PARALLELISM, this::storePlan)).forEach(_ -> {});
-    if (isLastDeleted) {
-      // A later restore of the new cluster finds the id here.
-      bucket.writeObject(tombstoneKey, StreamDescriptor.encodeTombstone());
-    }
+    // A later restore of the new cluster finds the id here.
+    bucket.writeObject(tombstoneKey, StreamDescriptor.encodeTombstone());
     String clusterKey = new BucketMarkers(newClusterId, incarnation).formatClusterKey();
     bucket.writeObject(clusterKey, BucketMarkers.encodeContent(clusterKey));
     return lastStreamId;

@@ -16,6 +16,7 @@ import io.orderbus.protocol.log.Checkpoint;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.EntryType;
 import io.orderbus.protocol.log.LogPosition;
+import io.orderbus.protocol.metadata.LostHistory;
 import io.orderbus.protocol.metadata.Origin;
 import java.util.ArrayList;
 import java.util.List;
@@ -153,7 +154,9 @@ final class StreamEndSearch {
       }
       origins.add(origin);
     }
-    origins.add(new Origin(clusterId, end));
+    int skipCount =
+        LostHistory.RESTORE.countGenerationSkips(origins, Origin.countSkips(descriptor.origins()));
+    origins.add(new Origin(clusterId, end, skipCount, /* historyId= */ 0));
     return origins;
   }
 

@@ -427,7 +427,10 @@ public final class Owner implements StreamRole {
   private void updateFollowers() {
     publishCommit();
     feeds.values().forEach(FollowerFeed::handleTick);
-    setAvailability(chain.getAvailability());
+    setAvailability(
+        stream.broker().standby().getTerms().isSuperseded()
+            ? Availability.UNAVAILABLE
+            : chain.getAvailability());
   }
 
   /** The targets' reserve covers one checkpoint, but not one after the end of each session. */

@@ -83,6 +83,10 @@ public final class PrimaryCluster {
   private int metadataLinkIndex;
   private boolean snapshotCopyRunning;
   private long lastReadNanos;
+
+  /** When a poll has last found a connection to the peer, or else when the polls have started. */
+  private long lastContactNanos;
+
   private String readFailure = "";
 
   /**
@@ -108,6 +112,7 @@ public final class PrimaryCluster {
         new IncarnationCheckingNetwork(network, eventLoop, Role.BROKER, this::checkIncarnation);
     this.windowBytes = windowBytes;
     this.lastReadNanos = eventLoop.getTimeNanos();
+    this.lastContactNanos = lastReadNanos;
     startPolls();
   }
 
@@ -151,6 +156,31 @@ public final class PrimaryCluster {
   /** Returns whether the last read of the primary's metadata has succeeded, and is recent. */
   public boolean isAnswering() {
     return hasMetadata() && readFailure.isEmpty() && getMetadataAgeNanos() < ANSWER_TIMEOUT_NANOS;
+  }
+
+  /**
+   * Returns whether any broker of the peer answers. It can take appends even if it cannot read its
+   * metadata, since streams commit without controllers.
+   */
+  boolean isConnected() {
+    return metadataLinks.stream().anyMatch(link -> link.getLink().isConnected());
+  }
+
+  /** Returns whether this broker has dialed the peer's brokers for a while, and none answers. */
+  boolean isSilent() {
+    return !isConnected() && eventLoop.getTimeNanos() - lastContactNanos >= ANSWER_TIMEOUT_NANOS;
+  }
+
+  /** Returns a link to each address of the peer. The caller closes them. */
+  List<PrimaryLink> createSeparateLinks() {
+    var separateNetwork =
+        new IncarnationCheckingNetwork(baseNetwork, eventLoop, Role.BROKER, this::checkIncarnation);
+    return listAddresses().stream()
+        .map(
+            address ->
+                new PrimaryLink(
+                    eventLoop, separateNetwork, address, /* expectedPeer= */ null, windowBytes))
+        .toList();
   }
 
   /** Calls {@code listener} with the id of each stream that changes in the primary. */
@@ -249,7 +279,7 @@ public final class PrimaryCluster {
     return network.getIncarnation();
   }
 
-  long getLocalIncarnation() {
+  public long getLocalIncarnation() {
     return localIncarnation.getAsLong();
   }
 
@@ -275,7 +305,10 @@ public final class PrimaryCluster {
     }
   }
 
-  /** A primary reads its peer only until that has yielded to its promotion. */
+  /**
+   * A primary reads its peer only until that has yielded to its promotion. Its {@link TermReporter}
+   * continues.
+   */
   private boolean needsPolls() {
     ClusterTerm term = localMetadata.getTerm();
     return isConfigured()
@@ -312,6 +345,7 @@ public final class PrimaryCluster {
     if (!polling && needsPolls()) {
       polling = true;
       lastReadNanos = eventLoop.getTimeNanos();
+      lastContactNanos = lastReadNanos;
       poll = eventLoop.schedule(0, this::pollMetadata);
     }
   }
@@ -348,8 +382,12 @@ public final class PrimaryCluster {
     // The check of the primary's incarnation needs this cluster's metadata.
     if (localMetadata.getVersion() == 0) {
       lastReadNanos = eventLoop.getTimeNanos();
+      lastContactNanos = lastReadNanos;
       schedulePoll();
       return;
+    }
+    if (isConnected()) {
+      lastContactNanos = eventLoop.getTimeNanos();
     }
     if (metadataLinks.isEmpty()) {
       listAddresses().forEach(address -> metadataLinks.add(createLink(address)));

@@ -140,6 +140,13 @@ public final class StandbyMonitor {
   }
 
   public void reportProblems(Consumer<ReportedProblem> sink) {
+    if (terms.isSuperseded()) {
+      sink.accept(
+          ReportedProblem.ofNode(
+              Kind.STANDBY_STOPPED,
+              "takes no appends: the other cluster is the primary of a later term.",
+              "Restore the controller quorum, which then fences this cluster."));
+    }
     switch (metadata.getTerm().role()) {
       case PRIMARY -> {
         if (metadata.getTerm().version() == 0 && primary.isConfigured()) {

@@ -6,6 +6,7 @@ import io.orderbus.protocol.message.Command.AdminCommand;
 import io.orderbus.protocol.message.Command.AdvanceFailback;
 import io.orderbus.protocol.message.Command.EndHandover;
 import io.orderbus.protocol.message.Command.JoinPrimary;
+import io.orderbus.protocol.message.Command.PromoteStandby;
 import io.orderbus.protocol.message.Command.ReportPeerTerm;
 import io.orderbus.protocol.message.Command.RequestFailback;
 import io.orderbus.protocol.message.Command.RequestSwitchover;
@@ -16,6 +17,8 @@ import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.ClusterTerm;
 import io.orderbus.protocol.metadata.ClusterTerm.ClusterRole;
+import io.orderbus.protocol.metadata.ClusterTerm.Transition;
+import io.orderbus.protocol.metadata.LostHistory;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.transport.EventLoop;
@@ -26,8 +29,9 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * Compares the terms of this cluster and its peer, and sends the command that follows to whichever
- * of them must change. Every broker does so, and the controllers apply the first command.
+ * Compares the terms of this cluster and its peer, and sends the command that follows. Every broker
+ * does so, and the controllers apply the first command. It also reports this cluster's term to the
+ * peer.
  */
 public final class TermSync {
   /** A standby cancels a handover in which no stream has confirmed for this long. */
@@ -37,9 +41,14 @@ public final class TermSync {
   private final EventLoop eventLoop;
   private final ClusterMetadata metadata;
   private final ControllerClient controllers;
+  private final TermReporter reporter;
+
+  private long reportedTermVersion;
+
+  /** The version of this primary's term when a later primary has reported itself, or -1. */
+  private long supersededTermVersion = -1;
 
   private boolean hasLocalCommand;
-  private boolean hasPeerCommand;
   private String localFailure = "";
 
   // The last progress of a handover.
@@ -58,14 +67,53 @@ public final class TermSync {
     this.eventLoop = eventLoop;
     this.metadata = metadata;
     this.controllers = controllers;
+    this.reporter = new TermReporter(peer, eventLoop);
     peer.addReadListener(this::compareTerms);
   }
 
   public void handleMetadataUpdate() {
+    // The first term changes no other.
+    if (metadata.getTerm().version() != reportedTermVersion && metadata.getTerm().number() > 0) {
+      reportedTermVersion = metadata.getTerm().version();
+      reporter.startReports(
+          () ->
+              new ReportPeerTerm(
+                  peer.getLocalIncarnation(), metadata.getTerm(), listBrokerAddresses(metadata)));
+    }
     // The last confirmation must not wait for a read of the peer.
     if (peer.findOffer().isPresent()) {
       compareTerms();
     }
+  }
+
+  /**
+   * Takes a report of a broker of the peer, which repeats it. The result is {@code UNAVAILABLE}
+   * until this cluster's term agrees with it.
+   */
+  public Result handleReport(ReportPeerTerm report) {
+    if (metadata.getVersion() == 0) {
+      return Failure.createUnavailable("the broker has no metadata");
+    }
+    ClusterTerm term = metadata.getTerm();
+    Optional<Transition> transition =
+        term.findTransition(
+            peer.getLocalIncarnation(), report.peerIncarnation(), report.peerTerm());
+    if (transition.isEmpty()) {
+      return new Result.Done();
+    }
+    if (term.isPrimary() && transition.get().role() == ClusterRole.FENCED) {
+      supersededTermVersion = term.version();
+    }
+    sendLocalCommand(report);
+    return Failure.createUnavailable("the cluster's term is changing");
+  }
+
+  /**
+   * Returns whether this primary has met a later one, and its controllers have yet to fence it. Its
+   * owners then take no appends. A restart forgets it, but also needs the controllers.
+   */
+  public boolean isSuperseded() {
+    return metadata.getTerm().version() == supersededTermVersion;
   }
 
   /** Makes one attempt. The client repeats it while the result is {@code UNAVAILABLE}. */
@@ -124,6 +172,19 @@ public final class TermSync {
     }
   }
 
+  /** Makes one attempt. The client repeats it while the result is {@code UNAVAILABLE}. */
+  public void requestPromotion(PromoteStandby request, Consumer<Result> callback) {
+    long timeMillis =
+        metadata.getFeatureLevel() >= LostHistory.FEATURE_LEVEL
+            ? controllers.getClock().getTimeMicros() / 1000
+            : 0;
+    findPromotionRefusal()
+        .ifPresentOrElse(
+            callback,
+            () ->
+                controllers.call(new PromoteStandby(request.baseVersion(), timeMillis), callback));
+  }
+
   /** Returns why a promotion would leave two primaries, as far as this broker knows. */
   public Optional<Failure> findPromotionRefusal() {
     ClusterTerm term = metadata.getTerm();
@@ -131,12 +192,19 @@ public final class TermSync {
     boolean hasPeerYielded =
         term.role() != ClusterRole.HANDING_OVER
             && (peerTerm.role() == ClusterRole.STANDBY || peerTerm.role() == ClusterRole.FENCED)
-            && peerTerm.peerIncarnation() == peer.getLocalIncarnation();
-    return term.isPrimary() || !peer.isAnswering() || hasPeerYielded
-        ? Optional.empty()
-        : Optional.of(
-            createRefusal(
-                "the primary still answers: use a switchover, or stop it first, or both clusters would take appends"));
+            && peerTerm.peerIncarnation() == peer.getLocalIncarnation()
+            && (peer.isAnswering() || peerTerm.number() >= term.number());
+    if (metadata.getVersion() == 0) {
+      return Optional.of(Failure.createUnavailable("the broker has no metadata"));
+    }
+    if (term.isPrimary() || hasPeerYielded || peer.isSilent()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        peer.isConnected()
+            ? createRefusal(
+                "the primary still answers: use a switchover, or stop it first, or both clusters would take appends")
+            : Failure.createUnavailable("the broker is still dialing the primary"));
   }
 
   /** Returns why the controllers have refused this broker's last command, if they have. */
@@ -168,12 +236,6 @@ public final class TermSync {
     } else if (term.findTransition(incarnation, peerIncarnation, peerTerm).isPresent()) {
       sendLocalCommand(
           new ReportPeerTerm(peerIncarnation, peerTerm, listBrokerAddresses(peer.getMetadata())));
-    } else if (!hasPeerCommand
-        && peerTerm.findTransition(peerIncarnation, incarnation, term).isPresent()) {
-      hasPeerCommand = true;
-      peer.sendCommand(
-          new ReportPeerTerm(incarnation, term, listBrokerAddresses(metadata)),
-          _ -> hasPeerCommand = false);
     }
   }
 

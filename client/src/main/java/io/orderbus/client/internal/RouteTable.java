@@ -100,7 +100,12 @@ final class RouteTable {
                   result.streamId(),
                   result.generation(),
                   result.startOffset());
-          callback.accept(route, new StreamHistory(start, result.resumedOffsets()));
+          // A broker before schema version 6 sends no ids.
+          callback.accept(
+              route,
+              result.generationIds().isEmpty()
+                  ? new StreamHistory(start, result.resumedOffsets())
+                  : new StreamHistory(start, result.resumedOffsets(), result.generationIds()));
         });
   }
 

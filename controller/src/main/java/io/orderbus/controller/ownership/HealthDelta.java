@@ -73,7 +73,8 @@ public record HealthDelta(
                   path.outperformed(),
                   path.slowToReceive(),
                   sentBytesPerSecond,
-                  path.lateRoutes())),
+                  path.lateRoutes()),
+              heartbeat.recordedTerm()),
           ageTicks);
     }
   }

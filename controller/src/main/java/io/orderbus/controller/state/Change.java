@@ -6,6 +6,7 @@ import io.orderbus.protocol.codec.TypeId;
 import io.orderbus.protocol.message.Command.CreateStream;
 import io.orderbus.protocol.message.Command.OperatorCommand;
 import io.orderbus.protocol.message.ControllerMessage.ProposeChange;
+import io.orderbus.protocol.metadata.ClusterTerm;
 import io.orderbus.protocol.metadata.Incarnation;
 import io.orderbus.protocol.metadata.NodeInfo;
 import io.orderbus.protocol.metadata.NodeStatus;
@@ -34,9 +35,17 @@ public sealed interface Change {
   /**
    * Gives up the changes that the nodes have seen and this log lacks, and continues at {@code
    * version}.
+   *
+   * @param recordedTerm the last term that the targets have stored, or NONE
    */
   @TypeId(21)
-  record AcceptMetadataLoss(long version) implements Change {}
+  record AcceptMetadataLoss(
+      long version, @Since(value = 6, fallback = "NONE") ClusterTerm recordedTerm)
+      implements Change {
+    public AcceptMetadataLoss(long version) {
+      this(version, ClusterTerm.NONE);
+    }
+  }
 
   /** Raises the feature level, if it is lower. */
   @Since(4)

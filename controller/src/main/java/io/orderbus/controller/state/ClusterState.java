@@ -139,7 +139,8 @@ public final class ClusterState {
       case Change.ApplyCommand(OperatorCommand command) -> recordCommand(command);
       case AssignOwner _ -> lastAssignmentVersion = update.version();
       case AddStream add -> creations.addCreation(add.command().nonce());
-      case Change.RaiseFeatureLevel _ when previousLevel < 4 -> {
+      case Change.RaiseFeatureLevel _, Change.AcceptMetadataLoss _
+          when previousLevel < 4 && metadata.getFeatureLevel() >= 4 -> {
         commandHistory.setLevel4Version(update.version());
         dropTombstones();
       }
@@ -253,7 +254,8 @@ public final class ClusterState {
 
   /** A standby's own loss starts a generation that its primary does not have. */
   private MetadataUpdate separateHistory(Change change, MetadataUpdate update) {
-    if (metadata.getTerm().isPrimary()) {
+    ClusterTerm term = update.term().version() > 0 ? update.term() : metadata.getTerm();
+    if (term.isPrimary()) {
       return update;
     }
     boolean isLoss =
@@ -261,8 +263,7 @@ public final class ClusterState {
             || (change instanceof ApplyCommandInOrder(AcceptLoss _)
                 && update.streams().getFirst().isLossAccepted());
     return isLoss
-        ? update.withTerm(
-            TermTransitions.startHistory(metadata.getTerm(), incarnation, update.version()))
+        ? update.withTerm(TermTransitions.startHistory(term, incarnation, update.version()))
         : update;
   }
 
@@ -322,10 +323,9 @@ public final class ClusterState {
               : Optional.empty();
       case Change.SkipVersions(long count) ->
           Optional.of(new MetadataUpdate(version - 1, version - 1 + count, List.of(), List.of()));
-      case Change.AcceptMetadataLoss(long nextVersion) ->
+      case Change.AcceptMetadataLoss loss ->
           Optional.of(
-              MetadataLossTransitions.acceptLoss(
-                  metadata, creations.getLastStreamId(), nextVersion));
+              MetadataLossTransitions.acceptLoss(metadata, creations.getLastStreamId(), loss));
       case UpdateNode update -> nodeTransitions.updateNode(update, version).map(this::toUpdate);
       case Change.ApplyCommand(OperatorCommand command) ->
           toUpdate(operatorTransitions.decideCommand(command, version));

@@ -3,6 +3,9 @@ package io.orderbus.controller.state;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.message.StreamChange.AdoptArchive;
 import io.orderbus.protocol.metadata.ClusterMetadata;
+import io.orderbus.protocol.metadata.ClusterTerm;
+import io.orderbus.protocol.metadata.ClusterTerm.ClusterRole;
+import io.orderbus.protocol.metadata.LostHistory;
 import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.metadata.Origin;
 import io.orderbus.protocol.metadata.StreamAttribute.AcceptedLoss;
@@ -13,6 +16,7 @@ import io.orderbus.protocol.metadata.StreamAttribute.Origins;
 import io.orderbus.protocol.metadata.StreamAttribute.RetainedStart;
 import io.orderbus.protocol.metadata.StreamAttribute.Retention;
 import io.orderbus.protocol.metadata.StreamAttribute.Snapshots;
+import io.orderbus.protocol.metadata.StreamAttribute.Truncation;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,36 +28,70 @@ import java.util.Optional;
  * of the {@link VersionHistory}. That also passes the ids after an acceptance that is itself lost.
  */
 final class MetadataLossTransitions {
-  /** Stored logs depend on this value. {@link #getCreationVersion} enforces it. */
-  private static final int STREAM_IDS_PER_BLOCK = 40_000;
-
-  private static final int EPOCHS_PER_BLOCK = 1_000_000;
-  private static final long SNAPSHOT_IDS_PER_BLOCK = 1_000_000_000;
-
   private MetadataLossTransitions() {}
 
   /**
    * Returns the version of the change that assigns {@code streamId}, where any other change would
-   * get {@code nextVersion}. Each multiple of {@link #STREAM_IDS_PER_BLOCK} starts the next block,
-   * so no block assigns more ids than {@link #acceptLoss} skips for it, whatever the stream limit.
+   * get {@code nextVersion}. Each multiple of {@link LostHistory#STREAM_IDS_PER_BLOCK} starts the
+   * next block, so no block assigns more ids than {@link #acceptLoss} skips for it, whatever the
+   * stream limit.
    */
   static long getCreationVersion(int streamId, long nextVersion) {
-    return streamId % STREAM_IDS_PER_BLOCK == 0
+    return streamId % LostHistory.STREAM_IDS_PER_BLOCK == 0
         ? VersionHistory.shiftToNextBlock(nextVersion)
         : nextVersion;
   }
 
-  /** Returns the update to {@code version}. Its last stream is a tombstone for the skipped ids. */
-  static MetadataUpdate acceptLoss(ClusterMetadata metadata, int lastStreamId, long version) {
-    int blockCount =
-        VersionHistory.getBlockIndex(version) - VersionHistory.getBlockIndex(metadata.getVersion());
+  /**
+   * Returns the update of {@code change}. Its last stream is a tombstone for the skipped ids. The
+   * cluster keeps the term that its targets have recorded, on which its peer relies.
+   */
+  static MetadataUpdate acceptLoss(
+      ClusterMetadata metadata, int lastStreamId, Change.AcceptMetadataLoss change) {
+    long version = change.version();
+    var lost =
+        LostHistory.ofMetadata(
+            VersionHistory.getBlockIndex(version)
+                - VersionHistory.getBlockIndex(metadata.getVersion()));
+    ClusterTerm term = change.recordedTerm();
+    boolean isTermLost =
+        term.version() > metadata.getTerm().version()
+            && term.number() >= metadata.getTerm().number();
     List<StreamMetadata> streams = new ArrayList<>();
-    metadata.getStreams().forEach(stream -> streams.add(resetStream(stream, blockCount, version)));
-    int lastSkippedId = lastStreamId + blockCount * STREAM_IDS_PER_BLOCK;
+    for (StreamMetadata stream : metadata.getStreams()) {
+      streams.add(
+          resetStream(
+              isTermLost ? applyRole(stream, metadata.getTerm(), term, version) : stream,
+              lost,
+              version));
+    }
+    int lastSkippedId = lost.skipStreamIds(Math.max(lastStreamId, term.lastStreamId()));
     streams.add(
         new StreamMetadata(lastSkippedId, "skipped-stream-ids", 0, "", 0, List.of(), 0, 0, version)
             .withAttribute(new Deleted(/* objectDeletionPending= */ true), version));
-    return new MetadataUpdate(metadata.getVersion(), version, List.of(), streams);
+    if (!isTermLost) {
+      return new MetadataUpdate(metadata.getVersion(), version, List.of(), streams);
+    }
+    // A target records a term only from that feature level on, which is therefore lost too.
+    return new MetadataUpdate(
+            metadata.getVersion(), version, List.of(), streams, LostHistory.FEATURE_LEVEL)
+        .withTerm(term.withRole(term.number(), term.role(), version));
+  }
+
+  /**
+   * Returns a stream of the term {@code old} in the role of the later {@code term}. A lost
+   * promotion may not have ended the stream's generation, so it does that again.
+   */
+  private static StreamMetadata applyRole(
+      StreamMetadata stream, ClusterTerm old, ClusterTerm term, long version) {
+    if (stream.isDeleting() || (old.role() == term.role() && old.number() == term.number())) {
+      return stream;
+    }
+    if (term.role() == ClusterRole.PRIMARY) {
+      return stream.isMirror() ? MirrorTransitions.endMirror(stream, version) : stream;
+    }
+    return MirrorTransitions.startMirror(stream, version)
+        .withoutAttribute(Truncation.class, version);
   }
 
   static Optional<StreamMetadata> adoptArchive(
@@ -96,12 +134,12 @@ final class MetadataLossTransitions {
   }
 
   /** The lost changes may have extended the retention, so it ends. */
-  private static StreamMetadata resetStream(StreamMetadata stream, int blockCount, long version) {
+  private static StreamMetadata resetStream(StreamMetadata stream, LostHistory lost, long version) {
     var reset =
         new StreamMetadata(
             stream.streamId(),
             stream.name(),
-            stream.epoch() + blockCount * EPOCHS_PER_BLOCK,
+            lost.skipEpochs(stream.epoch()),
             /* ownerId= */ "",
             /* ownerBootId= */ 0,
             stream.chain(),
@@ -113,7 +151,7 @@ final class MetadataLossTransitions {
       return reset;
     }
     Snapshots snapshots = stream.getSnapshots();
-    long lastSnapshotId = snapshots.lastSnapshotId() + blockCount * SNAPSHOT_IDS_PER_BLOCK;
+    long lastSnapshotId = lost.skipSnapshotIds(snapshots.lastSnapshotId());
     return markLoss(reset, /* isArchiveAdopted= */ false, version)
         .withAttribute(new Snapshots(lastSnapshotId, List.of(), snapshots.committed()), version)
         .withAttribute(

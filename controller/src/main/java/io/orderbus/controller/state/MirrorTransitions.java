@@ -16,6 +16,7 @@ import io.orderbus.protocol.message.StreamChange.TruncateMirror;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.ClusterTerm;
 import io.orderbus.protocol.metadata.ClusterTerm.ClusterRole;
+import io.orderbus.protocol.metadata.LostHistory;
 import io.orderbus.protocol.metadata.Origin;
 import io.orderbus.protocol.metadata.Snapshot;
 import io.orderbus.protocol.metadata.StreamAttribute;
@@ -36,12 +37,6 @@ import java.util.Optional;
 
 /** Decides the changes of the streams of a standby cluster. See journal/standby.md. */
 final class MirrorTransitions {
-  /** A promotion passes the old primary's known generations, and this many further ones. */
-  private static final int PROMOTION_SKIP_COUNT = 64;
-
-  /** The old primary may have assigned ids that the promoted stream has not seen. */
-  private static final long SKIPPED_SNAPSHOT_ID_COUNT = 1_000_000;
-
   private MirrorTransitions() {}
 
   static Decision putMirror(ClusterMetadata metadata, PutMirror command, long version) {
@@ -157,7 +152,7 @@ final class MirrorTransitions {
       case EndGeneration(LogPosition end, int skipCount, long historyId) ->
           Optional.of(
               metadata.getTerm().isPrimary()
-                  ? promoteStream(metadata.getTerm(), stream, end, version)
+                  ? promoteStream(metadata, stream, end, version)
                   : endGeneration(stream, end, skipCount, historyId, version));
       case TruncateMirror() ->
           stream
@@ -261,19 +256,22 @@ final class MirrorTransitions {
    * of the primary. The keys of the promoted stream must sort after them.
    */
   private static StreamMetadata promoteStream(
-      ClusterTerm term, StreamMetadata stream, LogPosition end, long version) {
-    int missingCount =
-        getMirror(stream).primarySkipCount() - Origin.countSkips(stream.getOrigins());
-    int skipCount = Math.max(missingCount, 0) + PROMOTION_SKIP_COUNT;
+      ClusterMetadata metadata, StreamMetadata stream, LogPosition end, long version) {
+    ClusterTerm term = metadata.getTerm();
+    LostHistory lost = LostHistory.ofPromotion(metadata.getFeatureLevel(), term);
+    int skipCount = countSkips(lost, stream);
     StreamMetadata promoted = endMirror(stream, version);
     Snapshots snapshots = promoted.getSnapshots();
     var skipped =
         new Snapshots(
-            snapshots.lastSnapshotId() + SKIPPED_SNAPSHOT_ID_COUNT,
-            List.of(),
-            snapshots.committed());
+            lost.skipSnapshotIds(snapshots.lastSnapshotId()), List.of(), snapshots.committed());
     return endGeneration(
         promoted.withAttribute(skipped, version), end, skipCount, term.historyId(), version);
+  }
+
+  /** Returns the skip count of an origin that the primary of the mirror {@code stream} lacks. */
+  static int countSkips(LostHistory lost, StreamMetadata stream) {
+    return lost.countGenerationSkips(stream.getOrigins(), getMirror(stream).primarySkipCount());
   }
 
   private static Optional<StreamMetadata> commitSnapshot(

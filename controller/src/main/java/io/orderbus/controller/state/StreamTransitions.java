@@ -21,6 +21,7 @@ import io.orderbus.protocol.message.StreamChange.RecordGapIfUnchanged;
 import io.orderbus.protocol.message.StreamChange.ReplaceSegment;
 import io.orderbus.protocol.message.StreamChange.ReplaceSegmentIfCovered;
 import io.orderbus.protocol.metadata.ClusterMetadata;
+import io.orderbus.protocol.metadata.LostHistory;
 import io.orderbus.protocol.metadata.Origin;
 import io.orderbus.protocol.metadata.Segment;
 import io.orderbus.protocol.metadata.StreamAttribute.ConfirmedHandover;
@@ -81,7 +82,7 @@ final class StreamTransitions {
       case RecordBucket bucket -> recordBucket(metadata, stream, bucket, version);
       case AdvanceBucketGeneration advance -> advanceGeneration(metadata, stream, advance, version);
       case AssessLoss assessment ->
-          assessLoss(stream, assessment, version)
+          assessLoss(metadata, stream, assessment, version)
               .map(assessed -> MetadataLossTransitions.endLoss(assessed, version));
       case AdoptArchive adoption -> MetadataLossTransitions.adoptArchive(stream, adoption, version);
       case MirrorChange change -> MirrorTransitions.applyChange(metadata, stream, change, version);
@@ -134,11 +135,15 @@ final class StreamTransitions {
   }
 
   private static Optional<StreamMetadata> assessLoss(
-      StreamMetadata stream, AssessLoss change, long version) {
+      ClusterMetadata metadata, StreamMetadata stream, AssessLoss change, long version) {
     LogPosition end = change.origin().end();
     if (!stream.isLossAccepted() || end.index() <= stream.offloadedIndex()) {
       return Optional.empty();
     }
+    int skipCount =
+        stream.isMirror() && metadata.getFeatureLevel() >= LostHistory.FEATURE_LEVEL
+            ? MirrorTransitions.countSkips(LostHistory.MIRROR_LOSS, stream)
+            : 1;
     List<Origin> origins = new ArrayList<>(stream.getOrigins());
     origins.add(
         stream
@@ -147,7 +152,7 @@ final class StreamTransitions {
                 mark ->
                     new Origin(
                         change.origin().clusterId(), end, mark.skipCount(), mark.historyId()))
-            .orElse(change.origin()));
+            .orElse(new Origin(change.origin().clusterId(), end, skipCount, /* historyId= */ 0)));
     return Optional.of(
         stream
             .withLog(List.of(), end.index() - 1, end.offset(), version)

@@ -13,6 +13,7 @@ import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.ClusterTerm;
 import io.orderbus.protocol.metadata.ClusterTerm.ClusterRole;
 import io.orderbus.protocol.metadata.ClusterTerm.Transition;
+import io.orderbus.protocol.metadata.LostHistory;
 import io.orderbus.protocol.metadata.Origin;
 import io.orderbus.protocol.metadata.StreamAttribute.Deleting;
 import io.orderbus.protocol.metadata.StreamAttribute.Truncation;
@@ -30,9 +31,6 @@ import java.util.function.BiFunction;
 record TermTransitions(ClusterMetadata metadata, long incarnation, int lastStreamId, long version) {
   private static final int FEATURE_LEVEL = 4;
 
-  /** The old primary may have assigned ids that the promoted cluster has not seen. */
-  private static final int SKIPPED_STREAM_ID_COUNT = 10_000;
-
   /** Returns {@code term} with a history id that no other cluster or version has. */
   static ClusterTerm startHistory(ClusterTerm term, long incarnation, long version) {
     return term.withRole(term.number(), term.role(), version)
@@ -48,6 +46,11 @@ record TermTransitions(ClusterMetadata metadata, long incarnation, int lastStrea
       case JoinPrimary join -> joinPrimary(term, join);
       case ReportPeerTerm report ->
           term.findTransition(incarnation, report.peerIncarnation(), report.peerTerm())
+              .filter(
+                  transition ->
+                      !term.isPrimary()
+                          || transition.role() == ClusterRole.FENCED
+                          || metadata.getFeatureLevel() >= LostHistory.FEATURE_LEVEL)
               .map(transition -> followPeer(term, report, transition))
               .orElse(Decision.DONE);
       case StartHandover start -> startHandover(term, start);
@@ -150,12 +153,15 @@ record TermTransitions(ClusterMetadata metadata, long incarnation, int lastStrea
           "the primary has lost stream \"%s\" from its metadata, and may have another stream of that name (1 of %d such streams). Read what you need, and then run here: orderbus stream delete STREAM"
               .formatted(orphanedNames.getFirst(), orphanedNames.size()));
     }
+    LostHistory lost =
+        LostHistory.startPromotion(
+            metadata.getFeatureLevel(),
+            lastStreamId,
+            /* isOdd= */ incarnation > term.peerIncarnation());
+    long number = Math.max(term.number() + 2, command.timeMillis());
     return new PutTerm(
-        startHistory(
-                term.withRole(term.number() + 2, ClusterRole.PROMOTED, version),
-                incarnation,
-                version)
-            .withLastStreamId(lastStreamId + SKIPPED_STREAM_ID_COUNT),
+        startHistory(term.withRole(number, ClusterRole.PROMOTED, version), incarnation, version)
+            .withLastStreamId(lost.skipStreamIds(lastStreamId)),
         List.of());
   }
 

@@ -218,6 +218,8 @@ public sealed interface Command {
    * Decides a write for good: unless it is committed, this ends {@code producerEpoch}. Result:
    * {@link Result.WriteCommitted}, {@link Result.WriteNotCommitted} or {@link
    * ErrorCode#INVALID_ARGUMENT} if the producer has no such epoch or the sequence precedes it.
+   * {@link ErrorCode#DATA_LOST} if the stream lacks a write that may have been committed before a
+   * restore, an accepted loss or a promotion.
    */
   @TypeId(13)
   record QueryOutcome(int streamId, String producerName, long producerEpoch, long sequence)
@@ -678,11 +680,17 @@ public sealed interface Command {
 
   /**
    * Makes a cluster that takes no appends a primary. Its streams take appends once each has ended
-   * its generation. A broker refuses it while the primary answers.
+   * its generation. A broker refuses it while any broker of the primary answers.
+   *
+   * @param timeMillis the cluster's time, which the broker inserts from feature level 6 on
    */
   @Since(4)
   @TypeId(244)
-  record PromoteStandby(long baseVersion) implements TermCommand {}
+  record PromoteStandby(long baseVersion, @Since(6) long timeMillis) implements TermCommand {
+    public PromoteStandby(long baseVersion) {
+      this(baseVersion, /* timeMillis= */ 0);
+    }
+  }
 
   /** Changes the cluster's {@link ClusterTerm}. */
   sealed interface TermCommand extends OperatorCommand {
@@ -700,7 +708,8 @@ public sealed interface Command {
 
   /**
    * From a broker of either cluster: states a committed term of the other one. The receiver yields
-   * to it, follows it, or resumes after a cancelled switchover.
+   * to it, follows it, or resumes after a cancelled switchover. A broker repeats it for as long as
+   * it runs.
    *
    * @param peerAddresses the other cluster's brokers
    */

@@ -7,6 +7,7 @@ import io.orderbus.protocol.codec.Since;
 import io.orderbus.protocol.codec.TypeId;
 import io.orderbus.protocol.health.NodeCondition;
 import io.orderbus.protocol.metadata.ClusterMetadata;
+import io.orderbus.protocol.metadata.ClusterTerm;
 import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.metadata.NodeInfo;
 import io.orderbus.protocol.metadata.StreamMetadata;
@@ -39,6 +40,7 @@ public sealed interface ControllerMessage extends Message {
    * @param unreachableBrokerIds the running brokers to which this broker cannot forward appends
    * @param unaffectedStreamIds while the store refuses only the entries of some streams, the other
    *     streams that this broker owns
+   * @param recordedTerm with {@code acceptsOlderMetadata}, the last term that the target has stored
    */
   @TypeId(50)
   record Heartbeat(
@@ -53,8 +55,39 @@ public sealed interface ControllerMessage extends Message {
       List<String> unreachableBrokerIds,
       UploadState uploadState,
       List<Integer> unaffectedStreamIds,
-      PathStatus pathStatus)
+      PathStatus pathStatus,
+      @Since(value = 6, fallback = "NONE") ClusterTerm recordedTerm)
       implements ControllerMessage {
+    /** Creates a heartbeat without a recorded term. */
+    public Heartbeat(
+        NodeInfo node,
+        long metadataVersion,
+        long recordedVersion,
+        boolean acceptsOlderMetadata,
+        boolean draining,
+        List<String> reachableTargetIds,
+        List<Integer> unavailableStreamIds,
+        List<Integer> blockedStreamIds,
+        List<String> unreachableBrokerIds,
+        UploadState uploadState,
+        List<Integer> unaffectedStreamIds,
+        PathStatus pathStatus) {
+      this(
+          node,
+          metadataVersion,
+          recordedVersion,
+          acceptsOlderMetadata,
+          draining,
+          reachableTargetIds,
+          unavailableStreamIds,
+          blockedStreamIds,
+          unreachableBrokerIds,
+          uploadState,
+          unaffectedStreamIds,
+          pathStatus,
+          ClusterTerm.NONE);
+    }
+
     /** Creates the heartbeat of a node that has recorded no version and uploads nothing. */
     public Heartbeat(
         NodeInfo node,
@@ -90,7 +123,8 @@ public sealed interface ControllerMessage extends Message {
           unreachableBrokerIds,
           uploadState,
           unaffectedStreamIds,
-          pathStatus);
+          pathStatus,
+          recordedTerm);
     }
   }
 

@@ -128,6 +128,9 @@ public sealed interface Result {
    * @param resumedOffsets where the stream continued after each of those, oldest first
    * @param metadataVersion that of the answering broker's metadata
    * @param readerBrokerIds the brokers among which many readers should spread evenly
+   * @param generationIds the increasing id of the generation that starts at each of {@code
+   *     resumedOffsets}. Unlike {@code generation}, it differs in a primary and its promoted
+   *     standby.
    */
   @TypeId(3)
   record StreamRoute(
@@ -137,7 +140,8 @@ public sealed interface Result {
       @Since(4) long startOffset,
       @Since(4) List<Long> resumedOffsets,
       @Since(4) long metadataVersion,
-      @Since(4) List<String> readerBrokerIds)
+      @Since(4) List<String> readerBrokerIds,
+      @Since(6) List<Integer> generationIds)
       implements Result {
     public StreamRoute(
         int streamId,
@@ -152,6 +156,27 @@ public sealed interface Result {
           startOffset,
           resumedOffsets,
           /* metadataVersion= */ 0,
+          List.of(),
+          List.of());
+    }
+
+    /** Creates a route without generation ids. */
+    public StreamRoute(
+        int streamId,
+        int generation,
+        List<NodeInfo> brokers,
+        long startOffset,
+        List<Long> resumedOffsets,
+        long metadataVersion,
+        List<String> readerBrokerIds) {
+      this(
+          streamId,
+          generation,
+          brokers,
+          startOffset,
+          resumedOffsets,
+          metadataVersion,
+          readerBrokerIds,
           List.of());
     }
 

@@ -10,7 +10,8 @@ import java.util.Optional;
  * spec/standby.pml.
  *
  * @param version the metadata version of its last change
- * @param number grows with each switchover, cancelled switchover and promotion
+ * @param number grows with each switchover, cancelled switchover and promotion. A promotion raises
+ *     it to the time in milliseconds, which orders two that know nothing of each other.
  * @param lineage the incarnation of the first primary. Only clusters of one lineage are peers.
  * @param historyId equal in two clusters if each generation of a stream has the same records in
  *     both. A promotion changes it, and so does a loss that a standby accepts.
@@ -86,12 +87,20 @@ public record ClusterTerm(
     boolean isPeer = otherIncarnation == peerIncarnation;
     ClusterRole next =
         switch (role) {
-          case PRIMARY, PROMOTED ->
-              other.isPrimary()
-                      && (other.number > number
-                          || (other.number == number && otherIncarnation > incarnation))
+          case PRIMARY, PROMOTED -> {
+            if (other.isPrimary()) {
+              yield other.number > number
+                      || (other.number == number && otherIncarnation > incarnation)
                   ? ClusterRole.FENCED
                   : null;
+            }
+            // Only older metadata is behind the term in which the peer has yielded to it.
+            yield other.role != ClusterRole.HANDING_OVER
+                    && other.peerIncarnation == incarnation
+                    && other.number > number
+                ? role
+                : null;
+          }
           case HANDING_OVER -> {
             if (other.isPrimary() && other.number >= number) {
               yield isPeer && other.role == ClusterRole.PRIMARY && other.number == number

@@ -4,6 +4,7 @@ import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.codec.Since;
 import io.orderbus.protocol.log.LogPosition;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * A part of a stream that a restore or an accepted loss has ended: the entries before {@code end},
@@ -11,7 +12,8 @@ import java.util.List;
  * not in the stream.
  *
  * @param skipCount the stream skips {@link #SKIPPED_INDEX_COUNT} indexes this many times after
- *     {@code end}. Only a promotion skips more than once, to pass the old primary's generations.
+ *     {@code end}. It skips more than once to pass another cluster's generations: see {@link
+ *     LostHistory}.
  * @param historyId that of the promotion's {@link ClusterTerm}, which tells two promotions at one
  *     end apart; otherwise 0
  */
@@ -51,6 +53,13 @@ public record Origin(
   /** Returns the sum of the skip counts, which orders the generations of a stream. */
   public static int countSkips(List<Origin> origins) {
     return origins.stream().mapToInt(Origin::skipCount).sum();
+  }
+
+  /** Returns the {@link #countSkips} of the generation that follows each of {@code origins}. */
+  public static List<Integer> listGenerationIds(List<Origin> origins) {
+    return IntStream.rangeClosed(1, origins.size())
+        .mapToObj(count -> countSkips(origins.subList(0, count)))
+        .toList();
   }
 
   /** Returns whether the old primary may have committed entries from {@code end} on. */

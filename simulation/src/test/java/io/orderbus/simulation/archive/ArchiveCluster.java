@@ -25,10 +25,10 @@ import io.orderbus.simulation.cluster.ClientHost;
 import io.orderbus.simulation.cluster.ClusterConfig;
 import io.orderbus.simulation.cluster.ServerHost;
 import io.orderbus.simulation.cluster.SimulatedCluster;
+import io.orderbus.simulation.random.ControllerRollback;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Proxy;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -122,12 +122,7 @@ final class ArchiveCluster {
     cluster.runFor(Duration.ofSeconds(2));
     cluster.getServers().forEach(ServerHost::kill);
     backup.run();
-    for (ServerHost target : cluster.getServers(Role.STORAGE)) {
-      target
-          .getDisk()
-          .replaceFile(
-              ServerHost.DATA_DIRECTORY.resolve("accept-older-metadata"), ByteBuffer.allocate(0));
-    }
+    ControllerRollback.acceptOlderMetadata(cluster);
     cluster.getServers().forEach(ServerHost::start);
   }
 

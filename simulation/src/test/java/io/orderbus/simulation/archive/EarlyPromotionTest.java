@@ -75,7 +75,7 @@ final class EarlyPromotionTest {
     new ArchiveCluster(regions.standby).createStream("trades");
 
     assertThat(regions.standby.getMetadata().findStream("trades").orElseThrow().streamId())
-        .isEqualTo(10_003);
+        .isIn(1_000_001, 2_000_001);
   }
 
   /** The owner fails once the bucket has the restart's checkpoint, or its descriptor too. */

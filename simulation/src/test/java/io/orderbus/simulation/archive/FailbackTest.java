@@ -126,6 +126,8 @@ final class FailbackTest {
     east.createStream("quotes");
     regions.promoteStandby();
     west.createStream("quotes");
+    int newStreamId = west.cluster.getMetadata().findStream("quotes").orElseThrow().streamId();
+    assertThat(newStreamId).isIn(1_000_001, 2_000_001);
     healLink();
 
     assertThat(failBack())
@@ -136,7 +138,7 @@ final class FailbackTest {
     regions.switchOver(east.cluster);
     assertThat(east.cluster.getMetadata().getStreams())
         .extracting(StreamMetadata::streamId)
-        .containsExactly(1, 10_002);
+        .containsExactly(1, newStreamId);
   }
 
   @Test

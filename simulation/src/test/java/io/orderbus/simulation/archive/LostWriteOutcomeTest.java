@@ -13,19 +13,19 @@ import io.orderbus.client.OrderbusException.Code;
 import io.orderbus.client.Producer;
 import io.orderbus.client.WriteId;
 import io.orderbus.protocol.metadata.Role;
+import io.orderbus.simulation.cluster.ClientHost;
+import io.orderbus.simulation.cluster.NetworkFaults;
 import io.orderbus.simulation.cluster.ServerHost;
 import io.orderbus.simulation.random.ControllerRollback;
 import io.orderbus.simulation.standby.Regions;
-import io.orderbus.simulation.cluster.ClientHost;
 import io.orderbus.transport.Cancellable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import io.orderbus.simulation.cluster.NetworkFaults;
-import org.junit.jupiter.api.Test;
 
 /** A write that a lost history may have committed is never reported as rejected. */
 final class LostWriteOutcomeTest {

@@ -62,11 +62,12 @@ class RestoreTest {
     assertThat(openReader(restored, ReaderOptions.fromTime(secondObjectTime)).getNextOffset())
         .isEqualTo(10);
     assertThat(getOutcome(restored, oldProducer, 20)).isEqualTo(new AppendResult.Committed(19));
-    assertThat(getOutcome(restored, oldProducer, 21)).isInstanceOf(AppendResult.Rejected.class);
+    assertThatThrownBy(() -> getOutcome(restored, oldProducer, 21))
+        .hasMessageContaining("may have been committed");
     restored.createStream("later");
     assertThat(restored.waitForResult(restored.client.getAdmin().listStreamsAsync()))
         .extracting(StreamDescription::name, StreamDescription::streamId)
-        .containsExactly(tuple("empty", 2), tuple("later", 3), tuple(STREAM, 1));
+        .containsExactly(tuple("empty", 2), tuple("later", 1_000_003), tuple(STREAM, 1));
     assertThat(restored.waitForResult(restored.client.getEndOffsetAsync("empty"))).isZero();
     assertThat(restored.verifyBucket()).flatMap(StreamReport::problems).isEmpty();
   }
@@ -129,7 +130,7 @@ class RestoreTest {
               concat(listRecords("old", offset, 20), listRecords("new", Math.max(20, offset), 30)));
     }
     assertThatThrownBy(() -> getOutcome(restored, lateProducer, 21))
-        .hasMessageContaining("no such epoch");
+        .hasMessageContaining("may have been committed");
     assertThat(restored.verifyBucket())
         .extracting(StreamReport::endOffset, StreamReport::problems)
         .containsExactly(tuple(30L, List.of()));
@@ -245,7 +246,7 @@ class RestoreTest {
             restored
                 .waitForResult(restored.client.getAdmin().describeStreamAsync("trades"))
                 .streamId())
-        .isEqualTo(3);
+        .isEqualTo(2_000_003);
   }
 
   @Test

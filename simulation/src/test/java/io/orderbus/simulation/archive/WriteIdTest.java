@@ -34,7 +34,11 @@ final class WriteIdTest {
     old.createStream("trades");
     restored.createStream("trades");
 
-    verifyWriteIsUnknown(restored, appendRecord(old, "trades"));
+    WriteId lost = appendRecord(old, "trades");
+
+    assertThat(appendRecord(restored, "trades").streamId()).isGreaterThan(lost.streamId());
+    assertThatThrownBy(() -> restored.waitForResult(restored.client.getAppendOutcomeAsync(lost)))
+        .hasMessageContaining("the write has streamId=" + lost.streamId());
   }
 
   @Test
@@ -83,8 +87,16 @@ final class WriteIdTest {
 
     assertThat(other.streamId()).isEqualTo(lost.streamId());
     assertThat(other.sequence()).isEqualTo(lost.sequence());
+    boolean hasOrigin =
+        !venue
+            .cluster
+            .getMetadata()
+            .findStream(lost.streamId())
+            .orElseThrow()
+            .getOrigins()
+            .isEmpty();
     assertThatThrownBy(() -> venue.waitForResult(venue.client.getAppendOutcomeAsync(lost)))
-        .hasMessageContaining("no such epoch");
+        .hasMessageContaining(hasOrigin ? "may have been committed" : "no such epoch");
   }
 
   /** Commits one record in a new epoch. */

@@ -5,6 +5,8 @@ import io.orderbus.protocol.metadata.Role;
 import io.orderbus.simulation.cluster.ServerHost;
 import io.orderbus.simulation.cluster.SimulatedCluster;
 import io.orderbus.simulation.scenario.Operator;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,11 +23,26 @@ public final class ControllerRollback {
 
   /** Returns the action that restores the backup to the stopped controllers. */
   public static Runnable backUpControllers(SimulatedCluster cluster) {
+    return backUpServers(cluster, Role.CONTROLLER);
+  }
+
+  /** The same for the servers of {@code role}. */
+  public static Runnable backUpServers(SimulatedCluster cluster, Role role) {
     Map<SimulatedDisk, SimulatedDisk.Snapshot> backups = new LinkedHashMap<>();
     cluster
-        .getServers(Role.CONTROLLER)
+        .getServers(role)
         .forEach(host -> backups.put(host.getDisk(), host.getDisk().takeSnapshot()));
     return () -> backups.forEach(SimulatedDisk::restore);
+  }
+
+  /** Creates the file accept-older-metadata on each stopped target. */
+  public static void acceptOlderMetadata(SimulatedCluster cluster) throws IOException {
+    for (ServerHost target : cluster.getServers(Role.STORAGE)) {
+      target
+          .getDisk()
+          .replaceFile(
+              ServerHost.DATA_DIRECTORY.resolve("accept-older-metadata"), ByteBuffer.allocate(0));
+    }
   }
 
   /**

@@ -332,7 +332,8 @@ final class AcceptedLossTest {
 
     CompletableFuture<AppendResult.Outcome> outcome =
         cluster.startClient("a").getClient().getAppendOutcomeAsync(lostId);
-    assertThatThrownBy(() -> waitForResult(outcome)).hasMessageContaining("may have been committed");
+    assertThatThrownBy(() -> waitForResult(outcome))
+        .hasMessageContaining("may have been committed");
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.orderbus.storage.file;
 
 import io.orderbus.node.disk.Disk;
 import io.orderbus.node.disk.IoThread;
+import io.orderbus.protocol.metadata.ClusterTerm;
 import io.orderbus.storage.file.Manifest.SpillRecord;
 import io.orderbus.storage.file.Manifest.WalRecord;
 import io.orderbus.storage.file.WatermarkTable.Watermark;
@@ -41,6 +42,7 @@ public final class Catalog implements AutoCloseable {
   private int lastDamagedRun;
   private final DamageTable damageTable;
   private final WatermarkTable watermarkTable;
+  private ClusterTerm term;
   private boolean changed;
   private boolean writing;
 
@@ -60,6 +62,7 @@ public final class Catalog implements AutoCloseable {
     this.damageTable =
         new DamageTable(files.getRecordedDamage(), lastDamagedRun, this::requestWrite);
     this.watermarkTable = new WatermarkTable(files.getRecordedWatermarks());
+    this.term = files.getRecordedTerm();
     previous.walFiles().forEach(file -> walFiles.put(file.generation(), file));
     previous.spillFiles().forEach(file -> spillFiles.put(file.generation(), file));
   }
@@ -99,6 +102,19 @@ public final class Catalog implements AutoCloseable {
   public void compareAndRaiseStreamVersion(long expectedVersion, long version) {
     if (streamVersion == expectedVersion && version > streamVersion) {
       streamVersion = version;
+      requestWrite();
+    }
+  }
+
+  /** Returns the last term of the cluster that this or an earlier run has recorded. */
+  public ClusterTerm getTerm() {
+    return term;
+  }
+
+  /** Stores {@code newTerm}, unless the last one is as new. */
+  public void raiseTerm(ClusterTerm newTerm) {
+    if (newTerm.version() > term.version()) {
+      term = newTerm;
       requestWrite();
     }
   }
@@ -154,7 +170,11 @@ public final class Catalog implements AutoCloseable {
   /** Makes all changes durable. Blocks; only for start-up, before any background write. */
   public void writeNow() throws IOException {
     files.writeFirst(
-        createManifest(), streamVersion, damageTable.toDamage(), watermarkTable.listWatermarks());
+        createManifest(),
+        streamVersion,
+        damageTable.toDamage(),
+        watermarkTable.listWatermarks(),
+        term);
   }
 
   @Override
@@ -177,9 +197,10 @@ public final class Catalog implements AutoCloseable {
     long writtenStreamVersion = streamVersion;
     Damage damage = damageTable.toDamage();
     List<Watermark> watermarks = watermarkTable.listWatermarks();
+    ClusterTerm writtenTerm = term;
     int callbackCount = callbacks.size();
     thread.execute(
-        () -> files.write(manifest, writtenStreamVersion, damage, watermarks),
+        () -> files.write(manifest, writtenStreamVersion, damage, watermarks, writtenTerm),
         () -> {
           finishWrite(callbackCount);
           if (durableStreamVersion != writtenStreamVersion) {

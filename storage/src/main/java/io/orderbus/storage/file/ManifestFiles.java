@@ -11,6 +11,7 @@ import io.orderbus.node.disk.UnreadableCopyException;
 import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.codec.Since;
+import io.orderbus.protocol.metadata.ClusterTerm;
 import io.orderbus.storage.file.WatermarkTable.Watermark;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -33,7 +34,8 @@ public final class ManifestFiles {
       long streamVersion,
       Manifest manifest,
       Damage damage,
-      @Since(4) List<Watermark> watermarks) {}
+      @Since(4) List<Watermark> watermarks,
+      @Since(value = 6, fallback = "NONE") ClusterTerm term) {}
 
   /** The same in format version 2. */
   public record ContentsV2(DiskIds diskIds, long streamVersion, Manifest manifest) {}
@@ -55,6 +57,7 @@ public final class ManifestFiles {
   private long recordedStreamVersion;
   private Damage recordedDamage = Damage.NONE;
   private List<Watermark> recordedWatermarks = List.of();
+  private ClusterTerm recordedTerm = ClusterTerm.NONE;
   private long recordedSequence = -1;
 
   /** The copy that is safe to overwrite, because the other one is valid and at least as new. */
@@ -116,24 +119,44 @@ public final class ManifestFiles {
     return recordedWatermarks;
   }
 
+  /** Returns the term in the copy that {@link #read} has returned. */
+  ClusterTerm getRecordedTerm() {
+    return recordedTerm;
+  }
+
   /** Sets the disk ids that each write records. Precedes the first. */
   public void setDiskIds(DiskIds diskIds) {
     this.diskIds = diskIds;
   }
 
   /** Like {@link #write}, for the first write of a run, which may create the copies. */
-  void writeFirst(Manifest manifest, long streamVersion, Damage damage, List<Watermark> watermarks)
+  void writeFirst(
+      Manifest manifest,
+      long streamVersion,
+      Damage damage,
+      List<Watermark> watermarks,
+      ClusterTerm term)
       throws IOException {
-    write(manifest, streamVersion, damage, watermarks);
+    write(manifest, streamVersion, damage, watermarks, term);
     disk.syncDirectory(directory);
   }
 
-  void write(Manifest manifest, long streamVersion, Damage damage, List<Watermark> watermarks)
+  void write(
+      Manifest manifest,
+      long streamVersion,
+      Damage damage,
+      List<Watermark> watermarks,
+      ClusterTerm term)
       throws IOException {
     ByteBuf bytes =
         FORMAT.encode(
             new Contents(
-                Objects.requireNonNull(diskIds), streamVersion, manifest, damage, watermarks));
+                Objects.requireNonNull(diskIds),
+                streamVersion,
+                manifest,
+                damage,
+                watermarks,
+                term));
     int length = Blocks.roundUp(bytes.readableBytes());
     if (buffer.capacity() < length) {
       buffer = Disk.allocateAligned(2 * length);
@@ -176,7 +199,12 @@ public final class ManifestFiles {
 
   private static Contents upgradeContents(ContentsV2 contents) {
     return new Contents(
-        contents.diskIds(), contents.streamVersion(), contents.manifest(), Damage.NONE, List.of());
+        contents.diskIds(),
+        contents.streamVersion(),
+        contents.manifest(),
+        Damage.NONE,
+        List.of(),
+        ClusterTerm.NONE);
   }
 
   private Manifest readCopy(Path path) throws IOException {
@@ -192,6 +220,7 @@ public final class ManifestFiles {
       recordedSequence = contents.manifest().sequence();
       recordedDamage = contents.damage();
       recordedWatermarks = contents.watermarks();
+      recordedTerm = contents.term();
     }
     diskIds = contents.diskIds();
     recordedStreamVersion = Math.max(recordedStreamVersion, contents.streamVersion());
