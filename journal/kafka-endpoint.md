@@ -16,7 +16,7 @@ Only the chosen options were built.
 | Codec | Own code from Kafka's schemas; `kafka-clients` | The library, at a pinned version. Its protocol classes are not a supported API, but they parse hostile input in Kafka's own broker. |
 | Threads | Netty; blocking virtual threads | Virtual threads, because the client's poll and open block. A second thread for each connection lets five batches be in flight. |
 | Idempotence | A table of sequences in a cursor; one producer name for each Kafka producer | The name. A stream already counts a name's records across instances, so that count is Kafka's sequence, and the open is the fence. The cost is a row for each Kafka producer. A name for each epoch [was a bug](bugs/kafka-epoch-not-fenced.md). |
-| A duplicate's offset after a crash | Store the last five; ask for the outcome | Ask. The query needs the write's epoch, which the cursor carries. A batch from an earlier epoch than the last write gets no offset, which clients accept. |
+| A duplicate's offset after a crash | Store the last five; ask for the outcome | Ask. The query needs the write's epoch, which the cursor carries. A batch from an earlier epoch than the last write gets no offset, which [was a bug](bugs/duplicate-gets-wrong-offsets.md). |
 | Rights | The right for the client's own name; the right for the name in the log | The name in the log. Otherwise a client could write under a name that its rights do not list. |
 | One coordinator for a group | Fencing in the cluster; each endpoint by itself; a list with probes | The list. Independent endpoints would split a group whenever its members bootstrap differently. A split now needs a partition, and only repeats records. |
 | Reused offsets | Document it; leader epochs | Leader epochs. `resumedOffsets` is exactly the table that OffsetForLeaderEpoch asks for. |

@@ -311,6 +311,14 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [A repeated Kafka batch got other records' offsets](duplicate-gets-wrong-offsets.md)
 - [A new Kafka batch was acknowledged as a duplicate](different-batch-acknowledged-as-duplicate.md)
 - [Closed Kafka producers locked gateways out of a stream](closed-kafka-producers-block-gateways.md)
+- [Kafka consumers took two histories for one](recreated-stream-skips-kafka-records.md)
+- [A Kafka group's offset had no history](resumed-consumer-misses-truncation.md)
+- [A paused Kafka endpoint applied an old commit](paused-endpoint-reverts-commit.md)
+- [A librdkafka group consumed nothing after an outage](group-stays-unassigned-after-outage.md)
+- [kafka-go and kafkajs 2.1 could not join a group](subscription-v1-closes-connection.md)
+- [Kafka groups used up a stream's reader names](kafka-groups-exhaust-reader-names.md)
+- [The Kafka endpoint had no total bound on memory, and outlived its client](kafka-endpoint-exhausts-memory.md)
+- [Smaller leads in the Kafka endpoint (partly open)](kafka-leads.md)
 - [`verify` called a bucket with a corrupt bundle intact](corrupt-bundle-called-intact.md)
 - [An empty standby poses as a primary](empty-standby-poses-as-primary.md)
 - [A standby's feed stays at the wrong broker](feed-at-reused-address.md)

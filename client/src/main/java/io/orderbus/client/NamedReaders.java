@@ -1,6 +1,7 @@
 package io.orderbus.client;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -31,6 +32,22 @@ public interface NamedReaders {
 
   CompletableFuture<Void> setPositionAsync(
       String streamName, String readerName, ReaderPosition position);
+
+  /**
+   * The same, but only if the name is still as {@link #listReaders} has shown it, or still absent.
+   * Returns whether it was. So a delayed change cannot replace a later one.
+   */
+  boolean compareAndSetPosition(
+      String streamName,
+      String readerName,
+      Optional<NamedReader> expected,
+      ReaderPosition position);
+
+  CompletableFuture<Boolean> compareAndSetPositionAsync(
+      String streamName,
+      String readerName,
+      Optional<NamedReader> expected,
+      ReaderPosition position);
 
   /** Returns whether the name existed. A running instance can no longer commit. */
   boolean deleteReader(String streamName, String readerName);

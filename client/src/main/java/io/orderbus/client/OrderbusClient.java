@@ -134,4 +134,7 @@ public interface OrderbusClient extends AutoCloseable {
   void close();
 
   CompletableFuture<Void> closeAsync();
+
+  /** Returns a future that completes once the client has stopped, also by an internal error. */
+  CompletableFuture<Void> getTermination();
 }

@@ -62,15 +62,21 @@ final class KafkaConnection implements AutoCloseable {
     return Errors.forCode(response.errorCode()) + " " + response.baseOffset();
   }
 
-  /** Reads the answer into {@code response}, and returns that. */
-  <R extends ApiMessage> R sendRequest(ApiMessage request, int version, R response)
-      throws IOException {
+  /** Sends {@code request}, and does not read its answer. */
+  RequestHeader writeRequest(ApiMessage request, int version) throws IOException {
     var header = new RequestHeader(ApiKeys.forId(request.apiKey()), (short) version, "test", 1);
     ByteBuffer frame =
         RequestUtils.serialize(header.data(), header.headerVersion(), request, header.apiVersion());
     var output = new DataOutputStream(socket.getOutputStream());
     output.writeInt(frame.remaining());
     output.write(frame.array(), frame.arrayOffset(), frame.remaining());
+    return header;
+  }
+
+  /** Reads the answer into {@code response}, and returns that. */
+  <R extends ApiMessage> R sendRequest(ApiMessage request, int version, R response)
+      throws IOException {
+    RequestHeader header = writeRequest(request, version);
     var input = new DataInputStream(socket.getInputStream());
     ByteBuffer body = ByteBuffer.wrap(input.readNBytes(input.readInt()));
     ResponseHeader.parse(body, header.apiKey().responseHeaderVersion(header.apiVersion()));

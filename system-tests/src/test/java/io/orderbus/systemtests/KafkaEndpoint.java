@@ -28,9 +28,13 @@ final class KafkaEndpoint implements AutoCloseable {
 
   /** Waits until it listens on {@code port}. */
   KafkaEndpoint(int port, String... arguments) {
+    this(/* javaOptions= */ "", port, arguments);
+  }
+
+  KafkaEndpoint(String javaOptions, int port, String... arguments) {
     execution =
         Launcher.startCommand(
-            Map.of("ORDERBUS_JAVA_OPTS", "-XX:TieredStopAtLevel=1"),
+            Map.of("ORDERBUS_JAVA_OPTS", "-XX:TieredStopAtLevel=1 " + javaOptions),
             Stream.concat(Stream.of("kafka", "--listen=127.0.0.1:" + port), Stream.of(arguments))
                 .toArray(String[]::new));
     await()

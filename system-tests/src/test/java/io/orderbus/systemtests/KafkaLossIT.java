@@ -49,6 +49,9 @@ class KafkaLossIT {
       appendRecords(cluster, 9);
       assertThat(KafkaEndpoint.pollRecords(consumer, 20)).hasSize(20);
 
+      Optional<Integer> lostEpoch = consumer.committed(Set.of(ORDERS)).get(ORDERS).leaderEpoch();
+      assertThat(lostEpoch).isPresent();
+
       cluster.killNodes("broker-a", "broker-b", "broker-c", "storage-a", "storage-b", "storage-c");
       for (String zone : List.of("a", "b", "c")) {
         Files.move(
@@ -73,11 +76,18 @@ class KafkaLossIT {
           .isInstanceOfSatisfying(
               LogTruncationException.class,
               failure -> assertThat(failure.divergentOffsets().get(ORDERS).offset()).isEqualTo(11));
-      assertThatThrownBy(
-              () ->
-                  consumer.commitSync(
-                      Map.of(ORDERS, new OffsetAndMetadata(20, Optional.of(0), ""))))
-          .isInstanceOf(KafkaException.class);
+      // An endpoint of release 0.5.0 has told its consumers the epoch 0.
+      for (Optional<Integer> epoch :
+          List.of(lostEpoch, Optional.of(0), Optional.<Integer>empty())) {
+        assertThatThrownBy(
+                () -> consumer.commitSync(Map.of(ORDERS, new OffsetAndMetadata(20, epoch, ""))))
+            .isInstanceOf(KafkaException.class);
+      }
+      try (var unknown =
+          KafkaEndpoint.createConsumer("127.0.0.1:" + port, Map.of("group.id", "lost"))) {
+        unknown.assign(List.of(ORDERS));
+        assertThat(unknown.position(ORDERS)).as("a name that may have been lost").isZero();
+      }
       assertThatThrownBy(() -> consumer.committed(Set.of(ORDERS)))
           .isInstanceOf(KafkaException.class);
       client.getNamedReaders().setPosition("orders", "copy", 11);

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An idempotent Kafka producer's acknowledged record is stored once, at the reported offset. */
 class KafkaProduceIT {
@@ -119,6 +120,24 @@ class KafkaProduceIT {
       assertThat(connection.sendBatch("recreated", 0, 2, "c")).isEqualTo("NONE 0");
     }
     assertThat(client.getEndOffset("recreated")).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An acknowledgement has no timestamp",
+      withExceptions = AssertionError.class)
+  void reportsTheStoredTimestamp() throws Exception {
+    client.getAdmin().createStream("stamped");
+    try (var producer = KafkaEndpoint.createProducer("127.0.0.1:" + port, Map.of());
+        StreamReader reader = client.openReader("stamped", 0)) {
+      var record = new ProducerRecord<String, String>("stamped", 0, 1000L, null, "order");
+      long reportedMillis = producer.send(record).get().timestamp();
+
+      List<Long> storedMillis = new ArrayList<>();
+      reader.pollRecords(
+          (_, micros, _) -> storedMillis.add(micros / 1000), 1, KafkaEndpoint.TIMEOUT);
+      assertThat(storedMillis).containsExactly(reportedMillis);
+    }
   }
 
   /** An open epoch takes one of the stream's 10,000 rows. */

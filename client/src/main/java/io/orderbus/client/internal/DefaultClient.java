@@ -333,6 +333,11 @@ public final class DefaultClient implements OrderbusClient {
   @Override
   public CompletableFuture<Void> closeAsync() {
     context.getEventLoop().execute(this::beginClose);
+    return getTermination();
+  }
+
+  @Override
+  public CompletableFuture<Void> getTermination() {
     return termination.copy();
   }
 

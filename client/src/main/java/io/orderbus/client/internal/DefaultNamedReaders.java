@@ -6,6 +6,7 @@ import io.orderbus.client.ReaderPosition;
 import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.message.ReaderCaller;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 
@@ -65,6 +66,29 @@ final class DefaultNamedReaders implements NamedReaders {
         streamName,
         readerName,
         (operation, requests) -> requests.setPosition(position, () -> operation.complete(null)));
+  }
+
+  @Override
+  public boolean compareAndSetPosition(
+      String streamName,
+      String readerName,
+      Optional<NamedReader> expected,
+      ReaderPosition position) {
+    return operations.awaitResult(
+        () -> compareAndSetPositionAsync(streamName, readerName, expected, position));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> compareAndSetPositionAsync(
+      String streamName,
+      String readerName,
+      Optional<NamedReader> expected,
+      ReaderPosition position) {
+    return submitChange(
+        streamName,
+        readerName,
+        (operation, requests) ->
+            requests.compareAndSetPosition(expected, position, operation::complete));
   }
 
   @Override

@@ -16,6 +16,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** The requests of one operation about one named reader. Any failure fails the operation. */
 final class NamedReaderRequests {
@@ -102,6 +103,27 @@ final class NamedReaderRequests {
 
   /** It repeats the claim only if {@link RetriedRequest} has ruled out all earlier attempts. */
   void setPosition(ReaderPosition position, Runnable onDone) {
+    setPositionIf(row -> true, position, onDone, () -> setPosition(position, onDone));
+  }
+
+  /** Passes on whether the row was as {@code expected}. Each change sets its commit time. */
+  void compareAndSetPosition(
+      Optional<NamedReader> expected, ReaderPosition position, Consumer<Boolean> callback) {
+    setPositionIf(
+        row ->
+            row.map(NamedReaderState::offset).equals(expected.map(NamedReader::offset))
+                && row.map(NamedReaderRequests::getCommitTime)
+                    .equals(expected.map(NamedReader::commitTime)),
+        position,
+        () -> callback.accept(true),
+        () -> callback.accept(false));
+  }
+
+  private void setPositionIf(
+      Predicate<Optional<NamedReaderState>> condition,
+      ReaderPosition position,
+      Runnable onDone,
+      Runnable onConflict) {
     ReaderPosition current = createPosition(position.offset());
     if (!position.withOffset(position.offset()).equals(current)) {
       operation.fail(
@@ -111,15 +133,20 @@ final class NamedReaderRequests {
       return;
     }
     findRow(
-        row ->
-            claimName(
-                row,
-                position.offset(),
-                position.startMicros(),
-                /* isFromPosition= */ true,
-                /* replacesPosition= */ true,
-                claimed -> onDone.run(),
-                () -> setPosition(position, onDone)));
+        row -> {
+          if (!condition.test(row)) {
+            onConflict.run();
+            return;
+          }
+          claimName(
+              row,
+              position.offset(),
+              position.startMicros(),
+              /* isFromPosition= */ true,
+              /* replacesPosition= */ true,
+              claimed -> onDone.run(),
+              onConflict);
+        });
   }
 
   /** Passes on whether the reader existed. */
@@ -171,6 +198,10 @@ final class NamedReaderRequests {
         row.generation() != generation,
         reader.lag().recordCount(),
         Duration.of(reader.lag().ageMicros(), ChronoUnit.MICROS),
-        Instant.EPOCH.plus(row.commitMicros(), ChronoUnit.MICROS));
+        getCommitTime(row));
+  }
+
+  private static Instant getCommitTime(NamedReaderState row) {
+    return Instant.EPOCH.plus(row.commitMicros(), ChronoUnit.MICROS);
   }
 }

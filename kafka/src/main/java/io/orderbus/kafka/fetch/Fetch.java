@@ -3,9 +3,9 @@ package io.orderbus.kafka.fetch;
 import io.orderbus.client.OrderbusException;
 import io.orderbus.client.ReaderSet;
 import io.orderbus.client.RecordHandler;
+import io.orderbus.kafka.request.BufferBudget;
 import io.orderbus.kafka.request.Caller;
 import io.orderbus.kafka.request.RequestException;
-import io.orderbus.kafka.topic.LeaderEpochs;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,26 +24,37 @@ final class Fetch {
   /** Bounds a response, whatever the client permits. */
   private static final int MAX_RESPONSE_BYTES = 16 << 20;
 
-  /** The limits on bytes are checked after this many records, or after an entry of the log. */
   private static final int POLL_RECORD_COUNT = 64;
+
+  /** The shared budget is updated in steps of at least this many bytes. */
+  private static final int ACCOUNTING_STEP_BYTES = 16 << 10;
 
   /** A waiting fetch does not notice that its connection has closed. */
   private static final int MAX_WAIT_MILLIS = 30_000;
 
   private static final Duration OPEN_CHECK_INTERVAL = Duration.ofMillis(2);
 
+  /** How long after its start an open can delay a response that is otherwise complete. */
+  private static final Duration MAX_OPEN_DELAY = Duration.ofMillis(500);
+
   private final Caller caller;
+  private final BufferBudget.Account account;
   private final FetchRequestData request;
   private final ReaderSet readerSet;
   private final List<Partition> partitions = new ArrayList<>();
   private final List<Partition> openingPartitions = new ArrayList<>();
+  private long maxBytes;
   private long byteCount;
+  private long accountedBytes;
   private boolean urgent;
 
-  Fetch(Caller caller, FetchRequestData request, ReaderSet readerSet) {
+  Fetch(
+      Caller caller, BufferBudget.Account account, FetchRequestData request, ReaderSet readerSet) {
     this.caller = caller;
+    this.account = account;
     this.request = request;
     this.readerSet = readerSet;
+    this.maxBytes = Math.clamp(request.maxBytes(), 1, MAX_RESPONSE_BYTES);
   }
 
   /**
@@ -72,7 +83,6 @@ final class Fetch {
     long deadlineNanos =
         System.nanoTime()
             + Duration.ofMillis(Math.min(request.maxWaitMs(), MAX_WAIT_MILLIS)).toNanos();
-    int maxBytes = Math.clamp(request.maxBytes(), 1, MAX_RESPONSE_BYTES);
     while (byteCount < maxBytes) {
       openingPartitions.removeIf(Partition::tryStart);
       boolean isSatisfied = urgent || byteCount >= request.minBytes();
@@ -88,7 +98,20 @@ final class Fetch {
         break;
       }
     }
+    openingPartitions.forEach(Partition::awaitOpen);
     partitions.forEach(Partition::finishResponse);
+    // The connection accounts for the encoded response.
+    account.addBytes(-accountedBytes);
+  }
+
+  private void accountForRecords() {
+    if (byteCount - accountedBytes >= ACCOUNTING_STEP_BYTES) {
+      account.addBytes(byteCount - accountedBytes);
+      accountedBytes = byteCount;
+      if (account.isBudgetShort()) {
+        maxBytes = byteCount;
+      }
+    }
   }
 
   private final class Partition implements RecordHandler {
@@ -129,17 +152,33 @@ final class Fetch {
       return opened != null;
     }
 
+    /** A response without an error needs the high watermark, which the open finds. */
+    void awaitOpen() {
+      while (!tryStart()) {
+        if (System.nanoTime() - topicReader.getStartNanos() > MAX_OPEN_DELAY.toNanos()) {
+          failPartition(
+              response,
+              new RequestException(Errors.NOT_LEADER_OR_FOLLOWER, "the reader is still opening"));
+          return;
+        }
+        LockSupport.parkNanos(OPEN_CHECK_INTERVAL.toNanos());
+      }
+    }
+
     @Override
     public void handleRecord(long offset, long timestampMicros, ByteBuffer payload) {
       TopicReader.Opened source = Objects.requireNonNull(opened);
       if (encoder == null) {
-        encoder = new RecordEncoder(source.generation());
+        encoder = new RecordEncoder(source.leaderEpoch());
       }
       byteCount -= encoder.getByteCount();
       encoder.addRecord(offset, timestampMicros, source.reader().getCurrentTag(), payload);
       byteCount += encoder.getByteCount();
-      if (encoder.getByteCount() >= partitionRequest.partitionMaxBytes()) {
-        readerSet.removeReader(source.reader());
+      accountForRecords();
+      if (byteCount >= maxBytes) {
+        partitions.forEach(Partition::stopReading);
+      } else if (encoder.getByteCount() >= partitionRequest.partitionMaxBytes()) {
+        stopReading();
         urgent = true;
       }
     }
@@ -155,21 +194,24 @@ final class Fetch {
       Errors error =
           switch (failure.getCode()) {
             case EXPIRED -> Errors.OFFSET_OUT_OF_RANGE;
-            case DATA_LOST ->
-                partitionRequest.currentLeaderEpoch() == LeaderEpochs.NONE
-                    ? Errors.OFFSET_OUT_OF_RANGE
-                    : Errors.FENCED_LEADER_EPOCH;
             case UNREADABLE, CORRUPT_DATA -> Errors.CORRUPT_MESSAGE;
+            // After DATA_LOST, the next open finds out whether the client's offset is affected.
             default -> Errors.NOT_LEADER_OR_FOLLOWER;
           };
       failPartition(response, RequestException.convertFailure(failure, error));
+    }
+
+    void stopReading() {
+      if (opened != null) {
+        readerSet.removeReader(opened.reader());
+      }
     }
 
     void finishResponse() {
       if (opened == null) {
         return;
       }
-      readerSet.removeReader(opened.reader());
+      stopReading();
       long highWatermark = opened.getHighWatermark();
       response
           .setHighWatermark(highWatermark)

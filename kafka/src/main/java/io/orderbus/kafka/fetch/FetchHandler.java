@@ -2,6 +2,7 @@ package io.orderbus.kafka.fetch;
 
 import io.orderbus.client.OrderbusClient;
 import io.orderbus.client.ReaderSet;
+import io.orderbus.kafka.request.BufferBudget;
 import io.orderbus.kafka.request.Caller;
 import io.orderbus.kafka.request.RequestException;
 import io.orderbus.node.access.Permission.Action;
@@ -29,18 +30,20 @@ public final class FetchHandler implements AutoCloseable {
   private final OrderbusClient client;
   private final ReaderSet readerSet;
   private final Map<String, TopicReader> readersByTopic = new HashMap<>();
+  private final Map<String, TopicReader.LastPosition> lastPositionsByTopic = new HashMap<>();
 
   public FetchHandler(OrderbusClient client) {
     this.client = client;
     this.readerSet = client.createReaderSet(ReaderSet.Order.ARRIVAL);
   }
 
-  public FetchResponseData handleFetch(Caller caller, FetchRequestData request) {
+  public FetchResponseData handleFetch(
+      Caller caller, BufferBudget.Account account, FetchRequestData request) {
     var response = new FetchResponseData();
     if (request.sessionId() != 0) {
       return response.setErrorCode(Errors.FETCH_SESSION_ID_NOT_FOUND.code());
     }
-    var fetch = new Fetch(caller, request, readerSet);
+    var fetch = new Fetch(caller, account, request, readerSet);
     long nowNanos = System.nanoTime();
     Set<String> requestedTopics = new HashSet<>();
     for (FetchTopic topic : request.topics()) {
@@ -87,7 +90,7 @@ public final class FetchHandler implements AutoCloseable {
     TopicReader reader = readersByTopic.get(topic);
     if (reader == null || !reader.isContinuedBy(request)) {
       closeReader(topic);
-      reader = new TopicReader(client, topic, request);
+      reader = new TopicReader(client, topic, request, lastPositionsByTopic.remove(topic));
       readersByTopic.put(topic, reader);
     }
     return reader;
@@ -96,6 +99,7 @@ public final class FetchHandler implements AutoCloseable {
   private void closeReader(String topic) {
     TopicReader reader = readersByTopic.remove(topic);
     if (reader != null) {
+      lastPositionsByTopic.compute(topic, (_, _) -> reader.findLastPosition());
       reader.close();
     }
   }

@@ -17,19 +17,33 @@ final class TopicReader {
    * @param startOffset the stream's first retained offset at the open
    * @param endOffset its end at the open
    */
-  record Opened(StreamReader reader, int generation, long startOffset, long endOffset) {
+  record Opened(StreamReader reader, int leaderEpoch, long startOffset, long endOffset) {
     long getHighWatermark() {
       return Math.max(endOffset, Math.max(reader.getKnownEndOffset(), reader.getNextOffset()));
     }
   }
 
+  /** Where a reader stood when it was closed. */
+  record LastPosition(int leaderEpoch, long offset) {}
+
+  private final long startNanos = System.nanoTime();
   private final long firstOffset;
   private final int clientEpoch;
+  private final @Nullable LastPosition previous;
   private final CompletableFuture<Opened> opening;
   private long lastUseNanos;
 
-  /** Starts the open, and does not wait for it. */
-  TopicReader(OrderbusClient client, String topic, FetchPartition request) {
+  /**
+   * Starts the open, and does not wait for it.
+   *
+   * @param previous that of the connection's previous reader of {@code topic}
+   */
+  TopicReader(
+      OrderbusClient client,
+      String topic,
+      FetchPartition request,
+      @Nullable LastPosition previous) {
+    this.previous = previous;
     firstOffset = request.fetchOffset();
     clientEpoch = request.currentLeaderEpoch();
     opening =
@@ -49,6 +63,24 @@ final class TopicReader {
     return opening.getNow(null);
   }
 
+  /** Returns the position for the next reader, or null once the client has been told to reset. */
+  @Nullable LastPosition findLastPosition() {
+    return switch (opening.state()) {
+      case SUCCESS ->
+          new LastPosition(opening.join().leaderEpoch(), opening.join().reader().getNextOffset());
+      case FAILED ->
+          opening.exceptionNow() instanceof RequestException failure
+                  && failure.getError() == Errors.OFFSET_OUT_OF_RANGE
+              ? null
+              : previous;
+      default -> previous;
+    };
+  }
+
+  long getStartNanos() {
+    return startNanos;
+  }
+
   void setLastUseNanos(long nowNanos) {
     lastUseNanos = nowNanos;
   }
@@ -63,10 +95,14 @@ final class TopicReader {
 
   private Opened openReader(OrderbusClient client, String topic) {
     StreamHistory history = LeaderEpochs.checkSettled(client.getStreamHistory(topic));
-    LeaderEpochs.checkEpoch(clientEpoch, history.start().generation());
+    LeaderEpochs.checkEpoch(clientEpoch, history);
+    checkNotTruncated(topic, history);
     long startOffset = history.start().offset();
     long endOffset = client.getEndOffset(topic);
     if (firstOffset < startOffset || firstOffset > endOffset) {
+      // The end may be that of a newer history, in which the client must validate, not reset.
+      LeaderEpochs.checkEpoch(
+          clientEpoch, LeaderEpochs.checkSettled(client.getStreamHistory(topic)));
       throw new RequestException(
           Errors.OFFSET_OUT_OF_RANGE,
           "offset %d of %s is not from %d to %d"
@@ -75,6 +111,19 @@ final class TopicReader {
     StreamReader reader =
         client.openReader(
             topic, ReaderOptions.fromPosition(history.start().withOffset(firstOffset)));
-    return new Opened(reader, history.start().generation(), startOffset, endOffset);
+    return new Opened(reader, LeaderEpochs.getEpoch(history), startOffset, endOffset);
+  }
+
+  /** A client whose position has no epoch continues at its offset in any history. */
+  private void checkNotTruncated(String topic, StreamHistory history) {
+    if (previous != null
+        && previous.offset == firstOffset
+        && LeaderEpochs.findTruncationOffset(history, previous.leaderEpoch).orElse(firstOffset)
+            < firstOffset) {
+      throw new RequestException(
+          Errors.OFFSET_OUT_OF_RANGE,
+          "offset %d of %s follows records that were lost or deleted"
+              .formatted(firstOffset, topic));
+    }
   }
 }

@@ -30,6 +30,7 @@ import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.protocol.types.SchemaException;
 
 /** Answers the requests about the membership of this endpoint's groups. Thread-safe. */
 public final class GroupCoordinator {
@@ -184,10 +185,19 @@ public final class GroupCoordinator {
     }
     Set<String> topics = new HashSet<>();
     for (JoinGroupRequestProtocol protocol : request.protocols()) {
-      topics.addAll(
-          ConsumerProtocol.deserializeConsumerProtocolSubscription(
-                  ByteBuffer.wrap(protocol.metadata()))
-              .topics());
+      try {
+        // Some clients state a later version than they send. Each begins with version 0's fields.
+        ByteBuffer subscription = ByteBuffer.wrap(protocol.metadata());
+        ConsumerProtocol.deserializeVersion(subscription);
+        topics.addAll(
+            ConsumerProtocol.deserializeConsumerProtocolSubscription(subscription, (short) 0)
+                .topics());
+      } catch (SchemaException e) {
+        throw new RequestException(
+            Errors.INCONSISTENT_GROUP_PROTOCOL,
+            "the subscription of protocol %s is malformed: %s"
+                .formatted(protocol.name(), CommandException.formatMessage(e)));
+      }
     }
     return topics;
   }

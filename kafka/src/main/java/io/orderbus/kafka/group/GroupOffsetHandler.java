@@ -1,15 +1,21 @@
 package io.orderbus.kafka.group;
 
 import io.orderbus.client.NamedReader;
+import io.orderbus.client.NamedReaders;
 import io.orderbus.client.OrderbusClient;
 import io.orderbus.client.OrderbusException;
+import io.orderbus.client.ReaderPosition;
 import io.orderbus.client.StreamHistory;
+import io.orderbus.kafka.group.GroupSession.KnownOffset;
 import io.orderbus.kafka.request.Caller;
 import io.orderbus.kafka.request.Concurrency;
 import io.orderbus.kafka.request.RequestException;
 import io.orderbus.kafka.topic.LeaderEpochs;
 import io.orderbus.node.access.Permission.Action;
+import io.orderbus.protocol.Limits;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
@@ -27,6 +33,13 @@ public final class GroupOffsetHandler {
   private static final long NO_OFFSET = -1;
   private static final Errors RETRY_ERROR = Errors.COORDINATOR_LOAD_IN_PROGRESS;
 
+  /** Groups never expire, so they leave a tenth of a stream's names to other readers. */
+  private static final int MAX_READER_COUNT_FOR_NEW_GROUP =
+      Limits.MAX_NAMED_READERS_PER_STREAM * 9 / 10;
+
+  /** By the hash of the topic. New groups are counted and created one at a time. */
+  private final Object[] creationLocks = Stream.generate(Object::new).limit(64).toArray();
+
   private final OrderbusClient client;
   private final GroupCoordinator coordinator;
 
@@ -35,8 +48,9 @@ public final class GroupOffsetHandler {
     this.coordinator = coordinator;
   }
 
+  /** Throws, which closes the connection, if the request may have been overtaken. */
   public OffsetCommitResponseData handleOffsetCommit(
-      Caller caller, OffsetCommitRequestData request) {
+      Caller caller, GroupSession session, OffsetCommitRequestData request) {
     return new OffsetCommitResponseData()
         .setTopics(
             Concurrency.mapConcurrently(
@@ -48,12 +62,13 @@ public final class GroupOffsetHandler {
                             topic.partitions().stream()
                                 .map(
                                     partition ->
-                                        commitOffset(caller, request, topic.name(), partition))
+                                        commitOffset(
+                                            caller, session, request, topic.name(), partition))
                                 .toList())));
   }
 
   public OffsetFetchResponseData handleOffsetFetch(
-      Caller caller, OffsetFetchRequestData request, short version) {
+      Caller caller, GroupSession session, OffsetFetchRequestData request, short version) {
     var response = new OffsetFetchResponseData();
     boolean listsAllTopics = request.topics() == null;
     for (OffsetFetchResponseTopic topic :
@@ -65,8 +80,7 @@ public final class GroupOffsetHandler {
                     .setPartitions(
                         topic.partitionIndexes().stream()
                             .map(
-                                index ->
-                                    fetchOffset(caller, request.groupId(), topic.name(), index))
+                                index -> fetchOffset(caller, session, request, topic.name(), index))
                             .toList()))) {
       // From version 2 on, clients retry only an error of the whole response.
       if (version >= 2
@@ -83,6 +97,7 @@ public final class GroupOffsetHandler {
 
   private OffsetCommitResponsePartition commitOffset(
       Caller caller,
+      GroupSession session,
       OffsetCommitRequestData request,
       String topic,
       OffsetCommitRequestPartition partition) {
@@ -94,24 +109,58 @@ public final class GroupOffsetHandler {
         throw new RequestException(
             Errors.OFFSET_METADATA_TOO_LARGE, "a named reader stores no metadata");
       }
-      checkOffset(topic, partition);
       coordinator.checkCommit(request);
-      client.getNamedReaders().setPosition(topic, request.groupId(), partition.committedOffset());
+      String groupId = request.groupId();
+      long offset = partition.committedOffset();
+      StreamHistory history = LeaderEpochs.checkSettled(client.getStreamHistory(topic));
+      Optional<NamedReader> row = findRow(client.getNamedReaders().listReaders(topic), groupId);
+      Optional<KnownOffset> known = session.findOffset(groupId, topic);
+      checkHistory(request, topic, partition, history, known, row);
+      checkNotOvertaken(topic, known, row, offset);
+      storePosition(caller, groupId, topic, row, history.start().withOffset(offset));
+      session.recordOffset(topic, new KnownOffset(groupId, LeaderEpochs.getEpoch(history), offset));
       return response;
     } catch (OrderbusException | RequestException e) {
       return response.setErrorCode(reportFailure(caller, e));
     }
   }
 
+  /**
+   * A commit can wait in a paused endpoint while the client commits again elsewhere, or an operator
+   * moves the group. No error code would stop the commits behind it, so this ends the connection. A
+   * client that still waits repeats the commit on a new one.
+   */
+  private static void checkNotOvertaken(
+      String topic, Optional<KnownOffset> known, Optional<NamedReader> row, long offset) {
+    if (known.isEmpty() || row.isEmpty() || row.get().stale()) {
+      return;
+    }
+    long storedOffset = row.get().offset();
+    if (storedOffset != known.get().offset()
+        && (storedOffset < known.get().offset() || storedOffset > offset)) {
+      throw createOvertakenFailure(row.get().name(), topic);
+    }
+  }
+
   /** A commit would hide from the next consumer that its records were lost. */
-  private void checkOffset(String topic, OffsetCommitRequestPartition partition) {
+  private static void checkHistory(
+      OffsetCommitRequestData request,
+      String topic,
+      OffsetCommitRequestPartition partition,
+      StreamHistory history,
+      Optional<KnownOffset> known,
+      Optional<NamedReader> row) {
     long maxOffset = Long.MAX_VALUE;
-    if (partition.committedLeaderEpoch() != LeaderEpochs.NONE) {
-      StreamHistory history = LeaderEpochs.checkSettled(client.getStreamHistory(topic));
+    if (partition.committedLeaderEpoch() >= 0) {
       maxOffset =
-          LeaderEpochs.findTruncationOffset(
-                  history.resumedOffsets(), partition.committedLeaderEpoch())
+          LeaderEpochs.findTruncationOffset(history, partition.committedLeaderEpoch())
               .orElse(maxOffset);
+    } else if (row.filter(NamedReader::stale).isPresent() || hasOtherEpoch(known, history)) {
+      // A member then joins again, and fetches its offsets.
+      throw new RequestException(
+          request.memberId().isEmpty() ? Errors.OFFSET_OUT_OF_RANGE : Errors.ILLEGAL_GENERATION,
+          "offset %d of %s has no leader epoch, and may be from before a loss or a deletion"
+              .formatted(partition.committedOffset(), topic));
     }
     if (partition.committedOffset() < 0 || partition.committedOffset() > maxOffset) {
       throw new RequestException(
@@ -121,8 +170,55 @@ public final class GroupOffsetHandler {
     }
   }
 
+  private void storePosition(
+      Caller caller,
+      String groupId,
+      String topic,
+      Optional<NamedReader> row,
+      ReaderPosition position) {
+    NamedReaders readers = client.getNamedReaders().forKafkaClient(caller.name());
+    Runnable store =
+        () -> {
+          if (!readers.compareAndSetPosition(topic, groupId, row, position)) {
+            throw createOvertakenFailure(groupId, topic);
+          }
+        };
+    if (row.isPresent()) {
+      store.run();
+      return;
+    }
+    synchronized (creationLocks[Math.floorMod(topic.hashCode(), creationLocks.length)]) {
+      if (readers.listReaders(topic).size() >= MAX_READER_COUNT_FOR_NEW_GROUP) {
+        throw new RequestException(
+            Errors.POLICY_VIOLATION,
+            "%s has %d named readers, and the rest is kept for others than groups; delete one with: orderbus reader delete"
+                .formatted(topic, MAX_READER_COUNT_FOR_NEW_GROUP));
+      }
+      store.run();
+    }
+  }
+
+  private static IllegalStateException createOvertakenFailure(String groupId, String topic) {
+    return new IllegalStateException(
+        "the offset of group %s in %s has changed since this connection last saw it"
+            .formatted(groupId, topic));
+  }
+
+  private static boolean hasOtherEpoch(Optional<KnownOffset> known, StreamHistory history) {
+    return known.isPresent() && known.get().leaderEpoch() != LeaderEpochs.getEpoch(history);
+  }
+
+  private static Optional<NamedReader> findRow(List<NamedReader> rows, String groupId) {
+    return rows.stream().filter(row -> row.name().equals(groupId)).findFirst();
+  }
+
   private OffsetFetchResponsePartition fetchOffset(
-      Caller caller, String groupId, String topic, int partitionIndex) {
+      Caller caller,
+      GroupSession session,
+      OffsetFetchRequestData request,
+      String topic,
+      int partitionIndex) {
+    String groupId = request.groupId();
     var response =
         new OffsetFetchResponsePartition()
             .setPartitionIndex(partitionIndex)
@@ -130,17 +226,27 @@ public final class GroupOffsetHandler {
     try {
       GroupCoordinator.checkGroupId(groupId);
       caller.checkAccess(Action.READ, topic, partitionIndex);
-      for (NamedReader reader : client.getNamedReaders().listReaders(topic)) {
-        if (!reader.name().equals(groupId)) {
-          continue;
-        }
-        if (reader.stale()) {
-          throw new RequestException(
-              Errors.OFFSET_OUT_OF_RANGE,
-              "the offset of group %s precedes a loss in %s; choose one with: orderbus reader set"
-                  .formatted(groupId, topic));
-        }
-        response.setCommittedOffset(reader.offset());
+      // If the history changes before the listing, the older epoch makes the consumer validate.
+      StreamHistory history = LeaderEpochs.checkSettled(client.getStreamHistory(topic));
+      int leaderEpoch = LeaderEpochs.getEpoch(history);
+      Optional<NamedReader> row = findRow(client.getNamedReaders().listReaders(topic), groupId);
+      if (row.isPresent() && row.get().stale()) {
+        throw new RequestException(
+            Errors.OFFSET_OUT_OF_RANGE,
+            "the offset of group %s precedes a loss in %s; choose one with: orderbus reader set"
+                .formatted(groupId, topic));
+      }
+      long startOffset = history.start().offset();
+      // A lost name looks like a new one, and auto.offset.reset=latest would skip its records.
+      boolean mayHaveLostName =
+          history.resumedOffsets().stream().anyMatch(offset -> offset >= startOffset)
+              || hasOtherEpoch(session.findOffset(groupId, topic), history);
+      long storedOffset = row.map(NamedReader::offset).orElse(NO_OFFSET);
+      session.recordOffset(topic, new KnownOffset(groupId, leaderEpoch, storedOffset));
+      if (row.isPresent() || (mayHaveLostName && request.topics() != null)) {
+        response
+            .setCommittedOffset(row.isPresent() ? storedOffset : startOffset)
+            .setCommittedLeaderEpoch(leaderEpoch);
       }
       return response;
     } catch (OrderbusException | RequestException e) {
@@ -164,7 +270,10 @@ public final class GroupOffsetHandler {
 
   private static short reportFailure(Caller caller, RuntimeException failure) {
     boolean isTransient =
-        failure instanceof OrderbusException e && e.getCode() == OrderbusException.Code.UNAVAILABLE;
+        failure instanceof OrderbusException e
+            && (e.getCode() == OrderbusException.Code.UNAVAILABLE
+                // The history has changed during the commit, whose repeat is checked against it.
+                || e.getCode() == OrderbusException.Code.DATA_LOST);
     return RequestException.convertFailure(
             failure, isTransient ? RETRY_ERROR : Errors.POLICY_VIOLATION)
         .reportError(caller);

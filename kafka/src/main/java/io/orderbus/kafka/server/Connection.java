@@ -1,5 +1,6 @@
 package io.orderbus.kafka.server;
 
+import io.orderbus.kafka.request.BufferBudget;
 import io.orderbus.kafka.request.Caller;
 import java.io.EOFException;
 import java.io.IOException;
@@ -31,17 +32,24 @@ final class Connection {
   private final Socket plainSocket;
   private final EndpointSecurity security;
   private final RequestDispatcher dispatcher;
+  private final BufferBudget.Account account;
   private final BlockingQueue<Response> responses = new ArrayBlockingQueue<>(MAX_PENDING_RESPONSES);
 
-  Connection(Socket plainSocket, EndpointSecurity security, RequestDispatcher dispatcher) {
+  Connection(
+      Socket plainSocket,
+      EndpointSecurity security,
+      RequestDispatcher dispatcher,
+      BufferBudget buffers) {
     this.plainSocket = plainSocket;
     this.security = security;
     this.dispatcher = dispatcher;
+    this.account = buffers.openAccount(this::evictConnection);
   }
 
   /** Returns when the connection has ended, and {@code state} is closed. */
   void serveRequests(ConnectionState state) {
-    try (plainSocket;
+    try (account;
+        plainSocket;
         state) {
       plainSocket.setTcpNoDelay(true);
       plainSocket.setKeepAlive(true);
@@ -67,13 +75,21 @@ final class Connection {
     Caller caller = security.identifyPeer(socket);
     long checkNanos = System.nanoTime();
     while (true) {
-      ByteBuffer frame = frames.readFrame();
+      ByteBuffer frame = frames.readFrame(account::addBytes);
       if (System.nanoTime() - checkNanos > IDENTITY_CHECK_INTERVAL.toNanos()
           || !security.hasCurrentPolicy(caller)) {
         caller = security.identifyPeer(socket);
         checkNanos = System.nanoTime();
       }
-      var response = new Response(caller, dispatcher.dispatchRequest(caller, state, frame));
+      CompletableFuture<ByteBuffer> responseFrame =
+          dispatcher
+              .dispatchRequest(caller, state, account, frame)
+              .thenApply(
+                  encoded -> {
+                    account.addBytes(encoded.capacity() - frame.capacity());
+                    return encoded;
+                  });
+      var response = new Response(caller, responseFrame);
       if (!responses.offer(response, IDLE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)) {
         throw new IOException("the client does not read its responses");
       }
@@ -96,6 +112,7 @@ final class Connection {
         }
         if (frame != null && frame.hasRemaining()) {
           frames.writeFrame(frame);
+          account.addBytes(-frame.capacity());
         }
       }
     } catch (InterruptedException | IOException _) {
@@ -114,6 +131,16 @@ final class Connection {
     } catch (IOException e) {
       logFailure(e);
       throw e;
+    }
+  }
+
+  private void evictConnection() {
+    logFailure(new IOException("the endpoint's buffers are full, and it holds the most"));
+    responses.clear();
+    try {
+      plainSocket.close();
+    } catch (IOException e) {
+      logFailure(e);
     }
   }
 

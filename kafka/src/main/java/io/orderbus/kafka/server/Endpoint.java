@@ -1,12 +1,15 @@
 package io.orderbus.kafka.server;
 
 import io.orderbus.client.OrderbusClient;
+import io.orderbus.kafka.request.BufferBudget;
 import io.orderbus.kafka.request.EndpointSet;
 import io.orderbus.protocol.Address;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
@@ -26,6 +29,9 @@ public final class Endpoint {
   private final EndpointSet endpoints;
   private final RequestDispatcher dispatcher;
   private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTIONS);
+
+  /** Growing and encoding a response take up to three further copies. */
+  private final BufferBudget buffers = new BufferBudget(Runtime.getRuntime().maxMemory() / 8);
 
   public Endpoint(OrderbusClient client, EndpointSecurity security, EndpointSet endpoints) {
     this.client = client;
@@ -56,9 +62,17 @@ public final class Endpoint {
           listenAddress,
           endpoints.getOwnNodeId(),
           ProcessHandle.current().pid());
-      while (true) {
-        startConnection(server.accept());
+      server.setSoTimeout((int) TIMER_INTERVAL_MILLIS);
+      CompletableFuture<Void> termination = client.getTermination();
+      while (!termination.isDone()) {
+        try {
+          startConnection(server.accept());
+        } catch (SocketTimeoutException _) {
+          // No client has connected.
+        }
       }
+      // Its peers take over only once it no longer answers their probes.
+      throw new IOException("the endpoint's client has stopped");
     }
   }
 
@@ -72,7 +86,8 @@ public final class Endpoint {
     Thread.startVirtualThread(
         () -> {
           try {
-            new Connection(socket, security, dispatcher).serveRequests(new ConnectionState(client));
+            new Connection(socket, security, dispatcher, buffers)
+                .serveRequests(new ConnectionState(client));
           } finally {
             connectionPermits.release();
           }

@@ -63,7 +63,7 @@ final class EndpointProbe implements Runnable {
             header.apiVersion());
     while (true) {
       frames.writeFrame(request);
-      frames.readFrame();
+      frames.readFrame(_ -> {});
       if (endpoints.setResponding(nodeId, true)) {
         LOG.info("The endpoint {} responds again", endpoints.getAddress(nodeId));
       }

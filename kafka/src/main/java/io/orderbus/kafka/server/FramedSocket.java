@@ -8,6 +8,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.util.function.IntConsumer;
 
 /** Reads and writes Kafka's frames, which start with their length. One thread may do each. */
 final class FramedSocket {
@@ -22,14 +23,19 @@ final class FramedSocket {
     output = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream(), BUFFER_BYTES));
   }
 
-  /** Throws {@link EOFException} if the peer has closed the connection. */
-  ByteBuffer readFrame() throws IOException {
+  /**
+   * Throws {@link EOFException} if the peer has closed the connection.
+   *
+   * @param onLength gets the frame's length before it is allocated
+   */
+  ByteBuffer readFrame(IntConsumer onLength) throws IOException {
     int length = input.readInt();
     if (length < 0 || length > MAX_FRAME_BYTES) {
       throw new IOException(
           "a frame of %d bytes exceeds the limit of %d; does the peer expect TLS?"
               .formatted(length, MAX_FRAME_BYTES));
     }
+    onLength.accept(length);
     byte[] frame = input.readNBytes(length);
     if (frame.length < length) {
       throw new EOFException();

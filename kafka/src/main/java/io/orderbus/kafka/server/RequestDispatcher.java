@@ -4,6 +4,7 @@ import io.orderbus.client.OrderbusClient;
 import io.orderbus.kafka.group.GroupCoordinator;
 import io.orderbus.kafka.group.GroupOffsetHandler;
 import io.orderbus.kafka.produce.ProduceHandler;
+import io.orderbus.kafka.request.BufferBudget;
 import io.orderbus.kafka.request.Caller;
 import io.orderbus.kafka.request.EndpointSet;
 import io.orderbus.kafka.topic.MetadataHandler;
@@ -55,7 +56,8 @@ final class RequestDispatcher {
    * Blocks until the connection's next request may start. Any failure must close the connection.
    */
   CompletableFuture<ByteBuffer> dispatchRequest(
-      Caller caller, ConnectionState state, ByteBuffer frame) throws IOException {
+      Caller caller, ConnectionState state, BufferBudget.Account account, ByteBuffer frame)
+      throws IOException {
     RequestHeader header = RequestHeader.parse(frame);
     short version = header.apiVersion();
     if (!ApiVersions.isSupported(header.apiKey(), version)) {
@@ -76,8 +78,10 @@ final class RequestDispatcher {
           case JoinGroupRequestData join -> groups.handleJoinGroup(caller, join);
           case SyncGroupRequestData sync -> groups.handleSyncGroup(sync);
           case FetchRequestData fetch ->
-              CompletableFuture.completedFuture(state.fetches().handleFetch(caller, fetch));
-          default -> CompletableFuture.completedFuture(handleRequest(caller, request, version));
+              CompletableFuture.completedFuture(
+                  state.fetches().handleFetch(caller, account, fetch));
+          default ->
+              CompletableFuture.completedFuture(handleRequest(caller, state, request, version));
         };
     boolean expectsResponse =
         !(request instanceof ProduceRequestData produce && produce.acks() == 0);
@@ -90,7 +94,8 @@ final class RequestDispatcher {
     producers.closeIdleProducers();
   }
 
-  private ApiMessage handleRequest(Caller caller, ApiMessage message, short version) {
+  private ApiMessage handleRequest(
+      Caller caller, ConnectionState state, ApiMessage message, short version) {
     return switch (message) {
       case ApiVersionsRequestData _ -> ApiVersions.createResponse();
       case MetadataRequestData request -> metadata.handleMetadata(caller, request, version);
@@ -101,9 +106,10 @@ final class RequestDispatcher {
       case FindCoordinatorRequestData request -> groups.handleFindCoordinator(caller, request);
       case HeartbeatRequestData request -> groups.handleHeartbeat(request);
       case LeaveGroupRequestData request -> groups.handleLeaveGroup(request);
-      case OffsetCommitRequestData request -> groupOffsets.handleOffsetCommit(caller, request);
+      case OffsetCommitRequestData request ->
+          groupOffsets.handleOffsetCommit(caller, state.offsets(), request);
       case OffsetFetchRequestData request ->
-          groupOffsets.handleOffsetFetch(caller, request, version);
+          groupOffsets.handleOffsetFetch(caller, state.offsets(), request, version);
       default -> throw new IllegalStateException("no handler for API key " + message.apiKey());
     };
   }

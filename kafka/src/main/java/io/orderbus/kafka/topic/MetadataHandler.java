@@ -19,6 +19,7 @@ import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBrok
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.MetadataResponse;
 
 /** Answers Metadata. It never creates a topic. Thread-safe. */
 public final class MetadataHandler {
@@ -46,13 +47,13 @@ public final class MetadataHandler {
             .setClusterId(clusterId)
             .setControllerId(endpoints.getOwnNodeId());
     if (request.topics() == null || (version == 0 && request.topics().isEmpty())) {
-      for (StreamDescription stream : client.getAdmin().listStreams()) {
-        if (caller.hasRight(Action.LOOK_UP, stream.name())) {
-          response
-              .topics()
-              .add(createTopic(stream.name(), stream.streamId(), stream.resumedOffsets().size()));
-        }
-      }
+      List<StreamDescription> streams =
+          client.getAdmin().listStreams().stream()
+              .filter(stream -> caller.hasRight(Action.LOOK_UP, stream.name()))
+              .toList();
+      response
+          .topics()
+          .addAll(Concurrency.mapConcurrently(streams, stream -> describeStream(caller, stream)));
     } else {
       response
           .topics()
@@ -72,6 +73,14 @@ public final class MetadataHandler {
     return response;
   }
 
+  /** A listing lacks the ids of later generations. */
+  private MetadataResponseTopic describeStream(Caller caller, StreamDescription stream) {
+    return stream.resumedOffsets().isEmpty()
+        ? createTopic(
+            stream.name(), stream.streamId(), LeaderEpochs.computeEpoch(stream.streamId(), 0))
+        : describeTopic(caller, new MetadataRequestTopic().setName(stream.name()));
+  }
+
   private MetadataResponseTopic describeTopic(Caller caller, MetadataRequestTopic topic) {
     if (topic.name() == null) {
       return new MetadataResponseTopic()
@@ -81,12 +90,21 @@ public final class MetadataHandler {
     try {
       caller.checkAccess(Action.LOOK_UP, topic.name(), 0);
       StreamHistory history = client.getStreamHistory(topic.name());
-      return createTopic(topic.name(), history.start().streamId(), history.resumedOffsets().size());
+      return createTopic(topic.name(), history.start().streamId(), LeaderEpochs.getEpoch(history));
     } catch (OrderbusException | RequestException e) {
-      return new MetadataResponseTopic()
-          .setName(topic.name())
-          .setErrorCode(
-              RequestException.convertFailure(e, Errors.LEADER_NOT_AVAILABLE).reportError(caller));
+      RequestException error = RequestException.convertFailure(e, Errors.LEADER_NOT_AVAILABLE);
+      short errorCode = error.reportError(caller);
+      var response = new MetadataResponseTopic().setName(topic.name());
+      if (error.getError() != Errors.LEADER_NOT_AVAILABLE) {
+        return response.setErrorCode(errorCode);
+      }
+      // For an error of the topic, a librdkafka group assigns nothing, and never rebalances again.
+      return response.setPartitions(
+          List.of(
+              new MetadataResponsePartition()
+                  .setErrorCode(errorCode)
+                  .setLeaderId(MetadataResponse.NO_LEADER_ID)
+                  .setLeaderEpoch(LeaderEpochs.NONE)));
     }
   }
 

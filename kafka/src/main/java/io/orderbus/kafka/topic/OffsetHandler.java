@@ -86,7 +86,7 @@ public final class OffsetHandler {
       } else {
         seekTime(topic, Instant.ofEpochMilli(Math.max(0, request.timestamp())), response);
       }
-      return version < 4 ? response : response.setLeaderEpoch(history.start().generation());
+      return version < 4 ? response : response.setLeaderEpoch(LeaderEpochs.getEpoch(history));
     } catch (OrderbusException | RequestException e) {
       return response.setErrorCode(reportFailure(caller, e));
     }
@@ -128,12 +128,12 @@ public final class OffsetHandler {
     try {
       caller.checkAccess(Action.LOOK_UP, topic, request.partition());
       StreamHistory history = getHistory(topic, request.currentLeaderEpoch());
-      if (request.leaderEpoch() < 0 || request.leaderEpoch() > history.start().generation()) {
+      if (request.leaderEpoch() < 0) {
         return response;
       }
       return response
           .setEndOffset(
-              LeaderEpochs.findTruncationOffset(history.resumedOffsets(), request.leaderEpoch())
+              LeaderEpochs.findTruncationOffset(history, request.leaderEpoch())
                   .orElseGet(() -> client.getEndOffset(topic)))
           .setLeaderEpoch(request.leaderEpoch());
     } catch (OrderbusException | RequestException e) {
@@ -143,7 +143,7 @@ public final class OffsetHandler {
 
   private StreamHistory getHistory(String topic, int clientEpoch) {
     StreamHistory history = LeaderEpochs.checkSettled(client.getStreamHistory(topic));
-    LeaderEpochs.checkEpoch(clientEpoch, history.start().generation());
+    LeaderEpochs.checkEpoch(clientEpoch, history);
     return history;
   }
 
