@@ -3,9 +3,10 @@ package io.orderbus.kafka.topic;
 import io.orderbus.client.OrderbusException;
 import io.orderbus.client.StreamHistory;
 import io.orderbus.kafka.request.RequestException;
+import io.orderbus.protocol.metadata.LostHistory;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
@@ -41,21 +42,21 @@ public final class LeaderEpochs {
 
   /** Returns the epoch of the newest generation whose start is known. */
   public static int getEpoch(StreamHistory history) {
-    return computeEpoch(history.start().streamId(), history.resumedOffsets().size());
+    return computeEpoch(history.start().streamId(), history.getGenerationId());
   }
 
   /**
-   * Each promotion moves the stream ids and generation ids to a higher range. A range's first
-   * epochs are those of the streams that the promotion has continued, and its later ones those of
-   * the streams that were created in it, in that order.
+   * Each promotion moves the stream ids and generation ids to a higher {@linkplain LostHistory
+   * range}. A range's first epochs are those of the streams that the promotion has continued, and
+   * its later ones those of the streams that were created in it, in that order.
    */
   static int computeEpoch(int streamId, int generationId) {
-    int streamRange = streamId / 1_000_000;
-    int generationRange = generationId / 256;
-    int streamIndex = streamId % 1_000_000 % STREAMS_PER_RANGE;
+    int streamRange = streamId / LostHistory.STREAM_IDS_PER_RANGE;
+    int generationRange = generationId / LostHistory.GENERATIONS_PER_RANGE;
+    int streamIndex = streamId % LostHistory.STREAM_IDS_PER_RANGE % STREAMS_PER_RANGE;
     int epochInRange =
         generationRange > streamRange
-            ? generationId % 256
+            ? generationId % LostHistory.GENERATIONS_PER_RANGE
             : streamIndex * EPOCHS_PER_STREAM + generationId;
     return FIRST_EPOCH
         + Math.max(streamRange, generationRange) % RANGE_COUNT * EPOCHS_PER_RANGE
@@ -82,8 +83,7 @@ public final class LeaderEpochs {
    */
   public static OptionalLong findTruncationOffset(StreamHistory history, int epoch) {
     List<Integer> epochs =
-        IntStream.rangeClosed(0, history.resumedOffsets().size())
-            .boxed()
+        Stream.concat(Stream.of(0), history.generationIds().stream())
             .map(generationId -> computeEpoch(history.start().streamId(), generationId))
             .toList();
     int generation = epoch < FIRST_EPOCH ? epoch : epochs.indexOf(epoch);

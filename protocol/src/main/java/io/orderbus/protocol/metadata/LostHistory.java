@@ -23,8 +23,8 @@ public record LostHistory(
   private static final int EPOCHS_PER_BLOCK = 1_000_000;
   private static final long SNAPSHOT_IDS_PER_BLOCK = 1_000_000_000;
 
-  private static final int STREAM_IDS_PER_RANGE = 1_000_000;
-  private static final int GENERATIONS_PER_RANGE = 256;
+  public static final int STREAM_IDS_PER_RANGE = 1_000_000;
+  public static final int GENERATIONS_PER_RANGE = 256;
   private static final long SNAPSHOT_IDS_PER_RANGE = 100 * SNAPSHOT_IDS_PER_BLOCK;
   private static final int MAX_RANGE_INDEX = 2_000;
 
