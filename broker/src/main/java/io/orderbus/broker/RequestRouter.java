@@ -1,6 +1,8 @@
 package io.orderbus.broker;
 
+import io.orderbus.broker.owner.Owner;
 import io.orderbus.broker.path.PathMonitor;
+import io.orderbus.broker.primary.TermSync;
 import io.orderbus.broker.role.BrokerContext;
 import io.orderbus.broker.session.ClientRegistry;
 import io.orderbus.broker.session.ServedStream;
@@ -29,6 +31,7 @@ import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.message.Result.StreamRoute;
 import io.orderbus.protocol.message.RightsCommands.StoreRights;
 import io.orderbus.protocol.metadata.ClusterMetadata;
+import io.orderbus.protocol.metadata.Origin;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.transport.Connection;
@@ -96,6 +99,14 @@ final class RequestRouter {
       case SnapshotCommand command -> snapshots.executeCommand(connection, command, callback);
       case Command.ClientCommand command ->
           clientRequests.executeCommand(connection, command, callback);
+      case Command.ReportPeerTerm report -> {
+        TermSync terms = broker.standby().getTerms();
+        boolean wasSuperseded = terms.isSuperseded();
+        callback.accept(terms.handleReport(report));
+        if (terms.isSuperseded() && !wasSuperseded) {
+          List.copyOf(streams.getOwners()).forEach(Owner::update);
+        }
+      }
       case AdminCommand command ->
           adminQueue.submitCommand(
               connection,
@@ -200,12 +211,8 @@ final class RequestRouter {
               new Failure(
                   ErrorCode.PRECONDITION_FAILED,
                   "the standby has a release before 0.5.0, which cannot enforce the stored rights: upgrade it first"));
-      case Command.PromoteStandby _ ->
-          broker
-              .standby()
-              .getTerms()
-              .findPromotionRefusal()
-              .ifPresentOrElse(callback, () -> broker.controllers().call(adminCommand, callback));
+      case Command.PromoteStandby promotion ->
+          broker.standby().getTerms().requestPromotion(promotion, callback);
       // Until a broker has reached the primary, the controllers do not know that the cluster is a
       // standby.
       case Command.CreateStream _, Command.CreateStreamInOrder _
@@ -251,6 +258,7 @@ final class RequestRouter {
         stream.getRetainedStart().offset(),
         stream.getResumedOffsets(),
         metadata.getVersion(),
-        ranking.readerBrokerIds());
+        ranking.readerBrokerIds(),
+        Origin.listGenerationIds(stream.getOrigins()));
   }
 }

@@ -160,26 +160,6 @@ public sealed interface Result {
           List.of());
     }
 
-    /** Creates a route without generation ids. */
-    public StreamRoute(
-        int streamId,
-        int generation,
-        List<NodeInfo> brokers,
-        long startOffset,
-        List<Long> resumedOffsets,
-        long metadataVersion,
-        List<String> readerBrokerIds) {
-      this(
-          streamId,
-          generation,
-          brokers,
-          startOffset,
-          resumedOffsets,
-          metadataVersion,
-          readerBrokerIds,
-          List.of());
-    }
-
     /** The list starts with this many brokers of each zone. A client tries only those quickly. */
     public static final int PREFERRED_BROKERS_PER_ZONE = 2;
   }

@@ -16,6 +16,16 @@ final class RandomStandbyTest {
   }
 
   @Test
+  void onePrimaryAnswersTrulyAfterRandomRecoveryProcedures() {
+    assertThat(
+            LongStream.rangeClosed(1, SEED_COUNT / 2)
+                .parallel()
+                .mapToObj(RecoveryRun::runSeed)
+                .toList())
+        .allMatch(summary -> summary.recordCount() > 0);
+  }
+
+  @Test
   void clientsKeepOneHistoryAcrossSwitchoversDuringRandomFaults() {
     assertThat(
             LongStream.rangeClosed(1, SEED_COUNT)

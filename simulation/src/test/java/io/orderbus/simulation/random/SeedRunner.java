@@ -74,6 +74,7 @@ public final class SeedRunner {
       RandomRun.Summary summary =
           switch (clusters) {
             case "2" -> StandbyRun.runSeed(seed);
+            case "recovery" -> RecoveryRun.runSeed(seed);
             case "switchover" -> SwitchoverRun.runSeed(seed);
             default -> RandomRun.runSeed(seed, level);
           };
