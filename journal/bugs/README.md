@@ -47,6 +47,7 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 
 ## Readers
 
+- [A merging reader used up the reserve for control entries](merge-exhausts-reserve.md)
 - [A named reader whose name was lost skipped records](lost-reader-name-skips-records.md)
 - [A resumed reader forgot its future start time](named-reader-forgets-start-time.md)
 - [`consume` saved a position that did not match its output](end-time-skips-events.md)

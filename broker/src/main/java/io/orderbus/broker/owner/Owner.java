@@ -25,6 +25,7 @@ import io.orderbus.protocol.InvariantViolationError;
 import io.orderbus.protocol.health.Problem;
 import io.orderbus.protocol.health.ReportedProblem;
 import io.orderbus.protocol.log.BatchReader;
+import io.orderbus.protocol.message.Command.GetEndOffset;
 import io.orderbus.protocol.message.Command.RenewSession;
 import io.orderbus.protocol.message.Command.StreamCommand;
 import io.orderbus.protocol.message.ReplicationMessage.Follow;
@@ -79,6 +80,7 @@ public final class Owner implements StreamRole {
   private final StreamArchiver archiver;
   private final InboundMonitor inboundMonitor;
   private final Map<Connection, FollowerFeed> feeds = new LinkedHashMap<>();
+  private final WatermarkLimit watermarkLimit = new WatermarkLimit();
 
   private State state;
   private Availability availability = Availability.UNAVAILABLE;
@@ -193,6 +195,13 @@ public final class Owner implements StreamRole {
               ? new Result.Done()
               : Failure.createUnavailable("the owner reaches no two storage zones"));
     } else if (state instanceof Serving serving && canOrderControlEntries()) {
+      if (command instanceof GetEndOffset(_, boolean isForWatermark)
+          && isForWatermark
+          && availability != Availability.AVAILABLE
+          && !watermarkLimit.tryAddEntry(stream.broker().clock().getTimeNanos())) {
+        callback.accept(serving.commands.getCommittedEnd());
+        return;
+      }
       serving.commands.execute(command, callback);
     } else if (state instanceof Mirroring mirroring) {
       mirroring.commands.execute(command, callback);
@@ -490,6 +499,7 @@ public final class Owner implements StreamRole {
   private void setAvailability(Availability newAvailability) {
     if (availability != newAvailability) {
       availability = newAvailability;
+      watermarkLimit.startOutage(stream.broker().clock().getTimeNanos());
       stream.timer().requestTick();
       if (state instanceof Serving serving) {
         serving.sequencer.dropQueuedBatches();

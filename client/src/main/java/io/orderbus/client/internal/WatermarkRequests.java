@@ -44,7 +44,7 @@ final class WatermarkRequests {
           RetriedRequest.start(
               eventLoop,
               route::getBrokers,
-              new GetEndOffset(route.getStreamId()),
+              new GetEndOffset(route.getStreamId(), /* isForWatermark= */ true),
               nowNanos + REQUEST_TIMEOUT_NANOS,
               result -> {
                 request = null;

@@ -246,9 +246,17 @@ public sealed interface Command {
     }
   }
 
-  /** A linearizable read. Result: {@link Result.EndOffset}. */
+  /**
+   * A linearizable read. Result: {@link Result.EndOffset}.
+   *
+   * @param isForWatermark lets an owner that lacks space answer with an earlier committed end
+   */
   @TypeId(14)
-  record GetEndOffset(int streamId) implements StreamCommand {}
+  record GetEndOffset(int streamId, @Since(6) boolean isForWatermark) implements StreamCommand {
+    public GetEndOffset(int streamId) {
+      this(streamId, /* isForWatermark= */ false);
+    }
+  }
 
   /**
    * A linearizable search for the first record whose timestamp is at least {@code timestampMicros}.

@@ -10,7 +10,9 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orderbus.archive.InMemoryObjectStore;
+import io.orderbus.client.ReaderOptions;
 import io.orderbus.client.RejectReason;
+import io.orderbus.client.StreamReader;
 import io.orderbus.node.disk.SimulatedDisk;
 import io.orderbus.protocol.log.EntryType;
 import io.orderbus.protocol.message.ClientMessage.ProducerSuspended;
@@ -63,6 +65,30 @@ final class StorageCapacityTest {
     venue.setObjectStoreDown(false);
     venue.waitForEnsembleSize(3);
     venue.cluster.verifyHistories();
+  }
+
+  @Test
+  void advancesAWatermarkWithFewEntriesWhileAllTargetsAreFull() {
+    LoadedCluster venue =
+        new LoadedCluster(ClusterConfig.DEFAULT.withStorage(WAL_FILE_BYTES, 1 << 20));
+    fillStorage(venue);
+    ReaderOptions options = ReaderOptions.fromEnd().withWatermarkInterval(ofMillis(10));
+    StreamReader reader =
+        venue.cluster.waitForResult(
+            "the open",
+            ofSeconds(5),
+            venue
+                .getClient("a")
+                .getClient()
+                .openReaderAsync(venue.stream.getStreamName(), options));
+    AtomicInteger storeCount =
+        venue.messages.countMessages(hasRole(BROKER), StoreEntry.class::isInstance);
+
+    venue.runFor(ofSeconds(20));
+
+    assertThat(storeCount.get()).isLessThan(300);
+    assertThat(venue.cluster.getTimeNanos() / 1000 - reader.getWatermarkMicros())
+        .isLessThan(4_000_000);
   }
 
   @Test

@@ -145,6 +145,15 @@ public final class CommandExecutor {
     sequencer.awaitBarrier(() -> answer(command, callback));
   }
 
+  /** Without a barrier before it, a newer owner can have committed more. */
+  public EndOffset getCommittedEnd() {
+    return new EndOffset(
+        log.getCommitOffset(),
+        log.getCommitIndex() + 1,
+        generation,
+        log.getCommitTimestampMicros());
+  }
+
   public void close() {
     producers.close();
     outcomes.close();
@@ -170,13 +179,7 @@ public final class CommandExecutor {
       case QueryOutcome query -> outcomes.resolve(query, callback);
       case DescribeProducer describe ->
           answerFromRow(describe.producerName(), CommandExecutor::describeProducer, callback);
-      case GetEndOffset _ ->
-          callback.accept(
-              new EndOffset(
-                  log.getCommitOffset(),
-                  log.getCommitIndex() + 1,
-                  generation,
-                  log.getCommitTimestampMicros()));
+      case GetEndOffset _ -> callback.accept(getCommittedEnd());
       case CheckEpoch check -> epochs.checkEpoch(check, callback);
       case FindBatch find -> batches.findBatch(find, callback);
       case FindProducerName find -> names.findName(find, callback);
