@@ -16,7 +16,6 @@ import io.orderbus.protocol.metadata.RightsTable;
 import io.orderbus.transport.Connection;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +26,9 @@ import org.slf4j.LoggerFactory;
 final class AuditLog {
   private static final Logger LOG = LoggerFactory.getLogger(AuditLog.class);
   private static final int MAX_COMMAND_LENGTH = 2000;
+
+  /** More clients or certificates than {@link #MAX_COMMAND_LENGTH} can hold. */
+  private static final int MAX_LISTED_COUNT = MAX_COMMAND_LENGTH / 4;
 
   private final ClusterMetadata metadata;
   private final BrokerRights rights;
@@ -105,15 +107,14 @@ final class AuditLog {
     AccessPolicy before = rights.getPolicy();
     AccessPolicy after = before.withStoredRights(rights.getStoredRights().merge(change, 0));
     List<String> changedClients =
-        Stream.concat(before.getClientNames().stream(), after.getClientNames().stream())
-            .distinct()
-            .filter(name -> !before.getRights(name).equals(after.getRights(name)))
+        before.listChangedClients(after, MAX_LISTED_COUNT).stream()
             .sorted()
             .map(name -> name + "=" + (after.hasAnyRight(name) ? after.getRights(name) : "none"))
             .toList();
     List<String> revoked =
         change.revocations().stream()
             .filter(each -> before.findRevocation(each.clientName(), each.serialNumber()).isEmpty())
+            .limit(MAX_LISTED_COUNT)
             .map(each -> each.clientName() + "=" + each.serialNumber())
             .toList();
     return "StoreRights[revoked=%s, changed=%s]".formatted(revoked, changedClients);

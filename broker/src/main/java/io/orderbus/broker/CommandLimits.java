@@ -45,7 +45,7 @@ final class CommandLimits {
       }
       case StoreRights store -> {
         store.rights().checkLimits();
-        store.rights().grants().clients().forEach(ClientRights::parse);
+        store.rights().grants().clients().forEach(ClientRights::checkPatterns);
       }
       default -> {}
     }

@@ -1,7 +1,6 @@
 package io.orderbus.protocol;
 
 import java.time.Duration;
-import java.util.regex.Pattern;
 
 /** Size limits of the wire, disk and object formats, and the rules for names. */
 public final class Limits {
@@ -76,9 +75,6 @@ public final class Limits {
 
   public static final int MAX_NAME_LENGTH = 128;
 
-  private static final Pattern NAME =
-      Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0," + (MAX_NAME_LENGTH - 1) + "}");
-
   private Limits() {}
 
   /**
@@ -88,13 +84,25 @@ public final class Limits {
    * @throws IllegalArgumentException if it is not
    */
   public static String checkName(String description, String name) {
-    if (!NAME.matcher(name).matches()) {
+    if (!isName(name)) {
       throw new IllegalArgumentException(
           ("%s must be 1 to %d characters from A-Z, a-z, 0-9, '.', '_' and '-', and start with a"
                   + " letter or digit: \"%s\"")
               .formatted(description, MAX_NAME_LENGTH, toPrintable(name)));
     }
     return name;
+  }
+
+  /** A regular expression would stall a broker's loop on the names of a large rights table. */
+  private static boolean isName(String text) {
+    for (int index = 0; index < text.length(); index++) {
+      char next = text.charAt(index);
+      boolean isAlphanumeric = next < 128 && Character.isLetterOrDigit(next);
+      if (!isAlphanumeric && (index == 0 || (next != '.' && next != '_' && next != '-'))) {
+        return false;
+      }
+    }
+    return !text.isEmpty() && text.length() <= MAX_NAME_LENGTH;
   }
 
   /** Throws {@link IllegalArgumentException} if {@code offset} is negative. */

@@ -47,6 +47,13 @@ public record ClientRights(
         grants.monitor());
   }
 
+  /** Throws like {@link #parse}, at a fraction of its cost. */
+  public static void checkPatterns(ClientGrants grants) {
+    grants.append().forEach(Append::parse);
+    grants.read().forEach(NamePattern::new);
+    grants.administer().forEach(NamePattern::new);
+  }
+
   public boolean includes(Right right) {
     String stream = right.streamName();
     return switch (right.action()) {

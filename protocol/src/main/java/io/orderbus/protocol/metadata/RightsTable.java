@@ -67,10 +67,19 @@ public record RightsTable(
       List<String> administer,
       boolean monitor) {
     private long countBytes() {
-      return Stream.of(List.of(clientName), append, read, administer)
-          .flatMap(List::stream)
-          .mapToLong(text -> Integer.BYTES + text.length())
-          .sum();
+      return Integer.BYTES
+          + clientName.length()
+          + countBytes(append)
+          + countBytes(read)
+          + countBytes(administer);
+    }
+
+    private static long countBytes(List<String> patterns) {
+      long byteCount = 0;
+      for (String pattern : patterns) {
+        byteCount += Integer.BYTES + pattern.length();
+      }
+      return byteCount;
     }
   }
 
@@ -177,7 +186,7 @@ public record RightsTable(
   /** Throws an {@link IllegalArgumentException} for a name, number or size that is not allowed. */
   public void checkLimits() {
     revocations.forEach(Revocation::checkLimits);
-    Set<String> names = new HashSet<>();
+    Set<String> names = new HashSet<>(2 * grants.clients.size());
     for (ClientGrants client : grants.clients) {
       if (!names.add(Limits.checkName("a client name", client.clientName))) {
         throw new IllegalArgumentException(
