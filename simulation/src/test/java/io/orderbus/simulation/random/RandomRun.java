@@ -72,6 +72,10 @@ final class RandomRun {
   private static final Set<FaultKind> OFFLOAD_FAULT_KINDS =
       EnumSet.of(FaultKind.OBJECT_STORE, FaultKind.OBJECT_STORE_CUT, FaultKind.WRONG_BUCKET);
 
+  private static final List<FaultKind> ISOLATING_FAULT_KINDS =
+      List.of(
+          FaultKind.HOST_CUT, FaultKind.ZONE_CUT, FaultKind.CONTROLLER_CUT, FaultKind.RANDOM_CUT);
+
   private static final double REPAIRED_FAULT_PROBABILITY = 0.15;
   private static final double RIGHTS_PROBABILITY = 0.3;
   private static final double RETENTION_PROBABILITY = 0.25;
@@ -181,7 +185,7 @@ final class RandomRun {
     if (sampler.drawBoolean(REPAIRED_FAULT_PROBABILITY)) {
       verifyRestartAfterRepair();
     }
-    revocations.ifPresent(RevocationDriver::finishRevocations);
+    revocations.ifPresent(this::verifyRevocationDuringFault);
     statusCheck.stopPolling();
     workload.stopRequests();
     cluster.verifyHistories();
@@ -273,6 +277,18 @@ final class RandomRun {
     }
     cluster.runFor(LONG_FAULT_DURATION);
     healFaults("after the long faults", faults);
+  }
+
+  /** Most other faults end before a revocation can be confirmed. */
+  private void verifyRevocationDuringFault(RevocationDriver revocations) {
+    FaultKind kind = rightsSampler.drawElement(ISOLATING_FAULT_KINDS);
+    Host broker =
+        rightsSampler.drawElement(
+            hosts.stream().filter(host -> host.getRole() == Role.BROKER).toList());
+    Cancellable fault = injector.injectFault(kind, broker);
+    revocations.runUntilRevocation(Duration.ofSeconds(12));
+    healFaults("after a revocation during " + kind, List.of(fault));
+    revocations.finishRevocations();
   }
 
   /** Once the corrupt records of one disk are offloaded, another disk may be lost. */

@@ -35,7 +35,7 @@ final class RevocationDriver {
   private static final Logger LOG = LoggerFactory.getLogger(RevocationDriver.class);
   private static final int MAX_CLIENT_COUNT = 100;
 
-  /** Those after the current one are revoked. */
+  /** The current one, and those that were revoked last. */
   private static final int PROBED_CLIENT_COUNT = 3;
 
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
@@ -74,12 +74,21 @@ final class RevocationDriver {
     cluster.setAccessPolicy(AccessPolicy.create(rightsByName));
   }
 
+  /**
+   * Runs until a revocation that starts after this call is confirmed, or {@code timeout} has
+   * passed.
+   */
+  void runUntilRevocation(Duration timeout) {
+    int expectedCount = confirmedCount + 2;
+    cluster.runUntil(() -> confirmedCount >= expectedCount, timeout);
+    cluster.runFor(PROBE_INTERVAL.multipliedBy(2));
+  }
+
   /** Call it after the faults are healed. A revocation must then be confirmed. */
   void finishRevocations() {
     int earlierCount = confirmedCount;
     cluster.waitUntil(
         "a confirmed revocation", Duration.ofSeconds(30), () -> confirmedCount > earlierCount);
-    cluster.runFor(PROBE_INTERVAL.multipliedBy(2));
     stopped = true;
     eventLoop.stop();
   }
