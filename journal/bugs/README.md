@@ -280,6 +280,12 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 
 ## Commands, configuration and examples
 
+- [A broker that had missed a revocation served the client](stale-broker-forwards-revoked-client.md)
+- [Brokers that were cut off renewed an endpoint's lease](endpoint-lease-from-one-zone.md)
+- [A broker of 0.4.0 renewed an endpoint's lease](old-broker-renews-endpoint-lease.md)
+- [A revocation missed a renewed TLS session](renewed-session-ignores-revocation.md)
+- [Recovery procedures undid a revocation](procedures-undo-revocation.md)
+- [Large rights stalled all brokers](large-rights-stall-brokers.md)
 - [The rig's prewritten memory omitted the spill](rig-omits-spill-memory.md)
 - [A server ignored a change of its cpuset](cpuset-change-ignored.md)
 - [The kernel killed a broker that had passed its memory check](memory-limit-kills-broker.md)

@@ -36,6 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.slf4j.LoggerFactory;
 
 /** The commands on a cluster with TLS. The nodes' own rights file never changes. */
@@ -97,12 +98,32 @@ class RightsCommandTest {
     copy.runSuccessfully("certificate renew");
     for (String step : List.of("add", "switch", "remove")) {
       assertThat(copy.runSuccessfully("certificate rotate-ca " + step))
-          .contains("stay revoked: former");
+          .containsPattern("stay revoked: .*former");
     }
 
     assertThat(readSerialNumber(copy.getCredentials("former"))).isEqualTo(serialNumber);
     copy.runSuccessfully("certificate renew former");
     assertThat(copy.runSuccessfully("certificate renew")).contains("former");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "A revocation names serial numbers, and releases before 0.5.0 recorded no replaced one",
+      withExceptions = AssertionError.class)
+  void revokesACertificateThatTheDirectoryHasNotRecorded() throws IOException {
+    deployment.runSuccessfully("certificate issue early");
+    Path replaced = deployment.copyCredentials("early", directory.resolve("early"));
+    deployment.runSuccessfully("certificate renew early");
+    Files.delete(
+        deployment.directory().resolve("replaced/early/" + readSerialNumber(replaced) + ".crt"));
+
+    runSuccessfully("revoke early --directory VENUE");
+
+    try (TestPeer peer = cluster.connectPeer(replaced, "broker-b")) {
+      assertThat(peer.call(new Command.LookupStream("orders", "", true)).toString())
+          .contains("is revoked");
+    }
   }
 
   @Test
