@@ -89,7 +89,7 @@ Findings on the way:
 | A snapshot beyond the cut | Delete it; ignore it by the origin | Both. Its manifest can arrive late, so `restore` compares each snapshot with the origins. |
 
 **Not built.** A failback refuses a cluster that lacks entries before the cut, or has deleted a stream that its peer has, and it does not repair a diverged standby. It cannot copy a snapshot whose id it had made obsolete.
-A mirror keeps no current retention marks, so `SnapshotRenewal` would copy all its objects, and a standby's bucket can have no expiry rule.
+A mirror at first renewed nothing, which [lost snapshots after a switchover](bugs/switchover-stops-snapshot-renewal.md).
 
 ## Measurements
 

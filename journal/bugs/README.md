@@ -317,6 +317,15 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [A replaced AWS credentials file was not reloaded](credentials-file-not-reloaded.md)
 - [`accept-older-metadata` would have reused stream ids with a higher stream limit](stream-ids-reused-after-loss.md)
 - [A failback could discard records that it had not exported](failback-without-export.md)
+- [A failback did not export a stream that the promoted cluster had deleted](failback-omits-deleted-stream.md)
+- [A failback and a switchover lost records that the primary kept forever](switchover-loses-retained-records.md)
+- [After a switchover, an expiry rule deleted the old primary's snapshot](switchover-stops-snapshot-renewal.md)
+- [A standby never copied the successor of a lost stream](standby-keeps-lost-stream.md)
+- [A standby gave up its snapshot before it had the next one](standby-drops-snapshot-early.md)
+- [A restore from a standby's bucket had neither a snapshot nor its first records](standby-restore-omits-snapshot.md)
+- [A standby rejected a repeated command that had taken effect](creation-refused-after-commit.md)
+- [A cancelled switchover hid an outage](cancelled-switchover-hides-outage.md)
+- [A switchover cleared the preferred zones](switchover-clears-preferred-zones.md)
 - [The sweep deleted the bundles of lost streams](bundles-of-lost-streams.md)
 - [The Kafka endpoint fences no earlier epoch](kafka-epoch-not-fenced.md)
 - [After an outage, librdkafka stored records twice, or failed for good](outage-duplicates-idempotent-records.md)

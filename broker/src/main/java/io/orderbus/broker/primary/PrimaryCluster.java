@@ -193,6 +193,18 @@ public final class PrimaryCluster {
     return metadata.findStream(streamId).filter(_ -> isFollowed());
   }
 
+  /** The same whatever the roles are, as for a failback. */
+  public Optional<StreamMetadata> findPeerStream(int streamId) {
+    return metadata.findStream(streamId);
+  }
+
+  /** Returns which cluster has {@code streamId}, which is unknown unless this one follows. */
+  public StreamComparison.Identity compareIdentity(int streamId) {
+    return hasMetadata() && isFollowed()
+        ? StreamComparison.compareIdentity(streamId, localMetadata, metadata)
+        : StreamComparison.Identity.UNKNOWN;
+  }
+
   /** Starts a feed from the owner of {@code stream}, unless that has left the primary. */
   public Optional<Feed> startFeed(
       StreamMetadata stream, LogPosition start, Feed.Listener listener) {
@@ -416,7 +428,9 @@ public final class PrimaryCluster {
   }
 
   private void handleMetadata(Result result) {
-    if (result instanceof ClusterDescribed described) {
+    if (result instanceof ClusterDescribed described && mayFollowLoss(described.update())) {
+      metadata = new ClusterMetadata();
+    } else if (result instanceof ClusterDescribed described) {
       lastReadNanos = eventLoop.getTimeNanos();
       readFailure = "";
       applyUpdate(described.update());
@@ -432,16 +446,22 @@ public final class PrimaryCluster {
     schedulePoll();
   }
 
-  private void applyUpdate(MetadataUpdate update) {
+  /** An update does not show what an accepted loss has removed, so the copy must be read anew. */
+  private boolean mayFollowLoss(MetadataUpdate update) {
+    return hasMetadata()
+        && update.version() - metadata.getVersion() >= MetadataUpdate.BLOCK_VERSION_COUNT;
+  }
 
+  private void applyUpdate(MetadataUpdate update) {
+    boolean isFirst = !hasMetadata();
     if (!metadata.apply(update)) {
       return;
     }
     update.nodes().forEach(this::closeOutdatedLink);
-    if (!update.droppedTombstones().isEmpty()) {
+    if (isFirst || !update.droppedTombstones().isEmpty()) {
       localMetadata.getStreams().stream()
           .map(StreamMetadata::streamId)
-          .filter(update.droppedTombstones()::containsId)
+          .filter(streamId -> isFirst || update.droppedTombstones().containsId(streamId))
           .forEach(streamId -> streamListeners.forEach(listener -> listener.accept(streamId)));
     }
 

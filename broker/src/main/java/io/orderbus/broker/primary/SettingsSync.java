@@ -1,5 +1,6 @@
 package io.orderbus.broker.primary;
 
+import io.orderbus.broker.primary.StreamComparison.Identity;
 import io.orderbus.node.ControllerClient;
 import io.orderbus.protocol.message.Command.AdminCommand;
 import io.orderbus.protocol.message.Command.DeleteMirror;
@@ -10,12 +11,13 @@ import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.ClusterTerm.ClusterRole;
 import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.metadata.Origin;
-import io.orderbus.protocol.metadata.StreamAttribute.Mirror;
+import io.orderbus.protocol.metadata.StreamAttribute.Orphaned;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.transport.DeferredTask;
 import io.orderbus.transport.EventLoop;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.SequencedSet;
@@ -44,6 +46,9 @@ public final class SettingsSync {
   private final Set<Integer> runningIds = new HashSet<>();
 
   private final NavigableMap<Integer, FailedCommand> failuresById = new TreeMap<>();
+
+  /** When this broker first saw that only the standby has deleted each of these streams. */
+  private final NavigableMap<Integer, Long> deletionNanosById = new TreeMap<>();
 
   private record FailedCommand(long firstFailureNanos, String message) {}
 
@@ -74,10 +79,35 @@ public final class SettingsSync {
 
   /** Returns why a change of the primary has not been repeated for {@code timeoutNanos}. */
   public Optional<String> findLastingFailure(long timeoutNanos) {
-    return failuresById.values().stream()
+    return failuresById.entrySet().stream()
+        .filter(entry -> !isNameOrphaned(entry.getKey()))
+        .map(Map.Entry::getValue)
         .filter(failed -> eventLoop.getTimeNanos() - failed.firstFailureNanos >= timeoutNanos)
         .map(FailedCommand::message)
         .findFirst();
+  }
+
+  /**
+   * Returns a stream of the primary whose id the standby has deleted, in a read of the primary that
+   * is {@code timeoutNanos} later. An earlier read can lack the primary's own deletion.
+   */
+  Optional<StreamMetadata> findUncopyableStream(long timeoutNanos) {
+    long readNanos = eventLoop.getTimeNanos() - primary.getMetadataAgeNanos();
+    return deletionNanosById.entrySet().stream()
+        .filter(entry -> readNanos - entry.getValue() >= timeoutNanos)
+        .flatMap(entry -> primary.findStream(entry.getKey()).stream())
+        // The adoption repeats a deletion that the primary's bucket shows.
+        .filter(source -> !source.needsArchiveAdoption() && !source.isDeleting())
+        .findFirst();
+  }
+
+  /** The owner of that mirror reports the cause, and the operator's action. */
+  private boolean isNameOrphaned(int streamId) {
+    return primary
+        .findStream(streamId)
+        .flatMap(source -> localMetadata.findStream(source.name()))
+        .flatMap(mirror -> mirror.findAttribute(Orphaned.class))
+        .isPresent();
   }
 
   private void compareStream(int streamId) {
@@ -118,18 +148,19 @@ public final class SettingsSync {
   }
 
   private Optional<AdminCommand> findCommand(int streamId) {
-    StreamMetadata local = localMetadata.findStream(streamId).orElse(null);
-    if (!primary.isFollowed()
-        || localMetadata.findDeletedStream(streamId).isPresent()
-        || (local != null && local.isDeleting())) {
+    Identity identity = primary.compareIdentity(streamId);
+    if (identity == Identity.DELETED_LOCALLY) {
+      deletionNanosById.putIfAbsent(streamId, eventLoop.getTimeNanos());
       return Optional.empty();
     }
-    if (local != null && primary.getMetadata().findDeletedStream(streamId).isPresent()) {
+    deletionNanosById.remove(streamId);
+    if (identity == Identity.DELETED_IN_PEER) {
       return Optional.of(new DeleteMirror(localMetadata.getVersion(), streamId));
     }
+    StreamMetadata local = localMetadata.findStream(streamId).orElse(null);
     return primary
         .findStream(streamId)
-        .filter(source -> local == null || hasNewerSettings(source, local))
+        .filter(source -> local == null || new StreamComparison(local, source).lacksSettings())
         .map(
             source ->
                 new PutMirror(
@@ -141,14 +172,5 @@ public final class SettingsSync {
                     source.getRetention().maxAgeMillis(),
                     source.getPreferredZone(),
                     Origin.countSkips(source.getOrigins())));
-  }
-
-  /** Returns whether the mirror {@code local} has yet to get settings of {@code source}. */
-  public static boolean hasNewerSettings(StreamMetadata source, StreamMetadata local) {
-    Mirror mirror = local.findAttribute(Mirror.class).orElseThrow();
-    return source.version() > mirror.settingsVersion()
-        && (source.getRetention().maxAgeMillis() != local.getRetention().maxAgeMillis()
-            || !source.getPreferredZone().equals(mirror.primaryZone())
-            || Origin.countSkips(source.getOrigins()) > mirror.primarySkipCount());
   }
 }

@@ -180,6 +180,16 @@ public final class StandbyMonitor {
               "Correct the key \"primary\", and restart the broker."));
       return;
     }
+    settings
+        .findUncopyableStream(MAX_LAG.toNanos())
+        .ifPresent(
+            source ->
+                sink.accept(
+                    ReportedProblem.ofNode(
+                        Kind.STANDBY_STOPPED,
+                        "cannot copy stream %s: this cluster has deleted streamId=%d, and the primary has it after a loss of metadata."
+                            .formatted(source.name(), source.streamId()),
+                        "Delete that stream in the primary again, or replace this cluster with an empty standby.")));
     long linkLagMicros =
         primary.findOldestClockMicros().stream()
             .map(micros -> clock.getTimeMicros() - micros)

@@ -25,7 +25,6 @@ import io.orderbus.transport.EventLoop;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -41,6 +40,7 @@ public final class TermSync {
   private final EventLoop eventLoop;
   private final ClusterMetadata metadata;
   private final ControllerClient controllers;
+  private final ObservedTerms observedTerms = new ObservedTerms();
   private final TermReporter reporter;
 
   private long reportedTermVersion;
@@ -55,8 +55,7 @@ public final class TermSync {
   private long offeredNumber;
   private int confirmedCount;
   private long progressNanos;
-  private String unconfirmedStreamName = "";
-  private boolean lacksRights;
+  private String handoverObstacle = "";
 
   public TermSync(
       PrimaryCluster peer,
@@ -72,6 +71,7 @@ public final class TermSync {
   }
 
   public void handleMetadataUpdate() {
+    observedTerms.recordTerm(metadata.getTerm());
     // The first term changes no other.
     if (metadata.getTerm().version() != reportedTermVersion && metadata.getTerm().number() > 0) {
       reportedTermVersion = metadata.getTerm().version();
@@ -121,9 +121,15 @@ public final class TermSync {
     ClusterTerm term = metadata.getTerm();
     if (metadata.getVersion() < request.baseVersion()) {
       callback.accept(Failure.createUnavailable("the broker's metadata is outdated"));
-    } else if (term.version() > request.baseVersion()) {
+    } else if (term.version() > request.baseVersion()
+        && !observedTerms.isStandbySince(request.baseVersion())) {
       callback.accept(
-          term.role() == ClusterRole.PRIMARY ? new Result.Done() : describeCancellation());
+          term.role() == ClusterRole.PRIMARY
+              ? new Result.Done()
+              : Failure.createUnavailable(
+                  "the cluster's term or role has changed during this command, and it is not the primary now"));
+    } else if (observedTerms.hasCancelledSince(request.baseVersion())) {
+      callback.accept(describeCancellation());
     } else if (term.role() != ClusterRole.STANDBY) {
       callback.accept(
           createRefusal(
@@ -164,8 +170,9 @@ public final class TermSync {
       callback.accept(plan.findObstacle().get());
     } else if (request.isDryRun()) {
       callback.accept(new Result.RangesListed(plan.getRanges()));
-    } else if (!Set.copyOf(request.exportedRanges()).containsAll(plan.getRanges())) {
-      callback.accept(createRefusal("the exported ranges lack some unreplicated records"));
+    } else if (!plan.isExported(request.exportedRanges())) {
+      callback.accept(
+          createRefusal("the exported ranges lack some unreplicated records: repeat the export"));
     } else {
       controllers.call(
           new AdvanceFailback(term.number(), peerTerm.historyId(), plan.getCuts()), callback);
@@ -212,14 +219,16 @@ public final class TermSync {
     return Optional.of(localFailure).filter(message -> !message.isEmpty());
   }
 
+  /** The primary takes no appends until it has learned of the cancellation. */
   private Failure describeCancellation() {
+    ClusterTerm peerTerm = peer.getMetadata().getTerm();
+    if (!peer.isAnswering() || !peer.isFollowed() || !peerTerm.isPrimary()) {
+      return Failure.createUnavailable(
+          "the switchover was cancelled, but the primary has not confirmed that it takes appends again. Until the clusters reach each other, neither may take any");
+    }
     return createRefusal(
-        "the switchover was cancelled, and the primary continues: %s did not catch up within %d s"
-            .formatted(
-                unconfirmedStreamName.isEmpty()
-                    ? (lacksRights ? "the stored rights" : "a stream")
-                    : "stream " + unconfirmedStreamName,
-                HANDOVER_TIMEOUT.toSeconds()));
+        "the switchover was cancelled after %d s without progress, and the primary continues: %s"
+            .formatted(HANDOVER_TIMEOUT.toSeconds(), handoverObstacle));
   }
 
   private void compareTerms() {
@@ -256,13 +265,39 @@ public final class TermSync {
       confirmedCount = streamCount - unconfirmed.size();
       progressNanos = nowNanos;
     }
-    unconfirmedStreamName = unconfirmed.isEmpty() ? "" : unconfirmed.getFirst().name();
-    lacksRights = !metadata.getRights().includes(peer.getMetadata().getRights());
-    if (unconfirmed.isEmpty() && metadata.getStreams().size() == streamCount && !lacksRights) {
+    observedTerms.recordOffer(offer);
+    Optional<String> obstacle = findHandoverObstacle(unconfirmed);
+    handoverObstacle = obstacle.orElse("a broker did not reach the controllers");
+    if (obstacle.isEmpty()) {
       sendLocalCommand(new EndHandover(offer, streamCount, /* isAccepted= */ true));
     } else if (nowNanos - progressNanos >= HANDOVER_TIMEOUT.toNanos()) {
       sendLocalCommand(new EndHandover(offer, streamCount, /* isAccepted= */ false));
     }
+  }
+
+  private Optional<String> findHandoverObstacle(List<StreamMetadata> unconfirmed) {
+    if (!unconfirmed.isEmpty()) {
+      StreamMetadata source = unconfirmed.getFirst();
+      // Only the mirror's owner knows the rest.
+      String cause =
+          metadata
+              .findStream(source.streamId())
+              .map(
+                  mirror ->
+                      new StreamComparison(mirror, source)
+                          .findHandoverObstacle(/* hasEnd= */ true, /* isReadable= */ true)
+                          .orElse("it lacks the last entries, or its history is unreadable"))
+              .orElse("this cluster lacks it");
+      return Optional.of("stream %s did not catch up: %s".formatted(source.name(), cause));
+    }
+    return metadata.getStreams().stream()
+        .filter(mirror -> peer.findStream(mirror.streamId()).isEmpty())
+        .findFirst()
+        .map(mirror -> "only this cluster has stream " + mirror.name())
+        .or(
+            () ->
+                Optional.of("the stored rights did not catch up")
+                    .filter(_ -> !metadata.getRights().includes(peer.getMetadata().getRights())));
   }
 
   private void sendLocalCommand(AdminCommand command) {

@@ -5,12 +5,14 @@ import io.orderbus.cli.console.ForceOption;
 import io.orderbus.cli.console.Output;
 import io.orderbus.cli.console.WaitOption;
 import io.orderbus.client.Admin;
+import io.orderbus.client.ClusterStatus.Problem;
 import io.orderbus.client.OrderbusClient;
 import io.orderbus.client.StreamDescription;
 import io.orderbus.server.process.ExitCode;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -27,6 +29,10 @@ final class PromoteCommand implements Callable<Integer> {
   /** One row of the result, with a null {@code endOffset} while the stream takes no appends. */
   record PromotedStream(String name, int streamId, @Nullable Long endOffset) {}
 
+  /** With these problems, a stream can lack or differ in records below its end offset too. */
+  private static final Set<String> DIFFERENCE_KINDS =
+      Set.of("standby_stopped", "history_unreadable");
+
   @Mixin ForceOption force;
   @Mixin WaitOption wait;
   @Mixin ClusterOptions cluster;
@@ -39,6 +45,10 @@ final class PromoteCommand implements Callable<Integer> {
             + " The old primary takes appends too until this cluster reaches it, so stop it first.");
     try (OrderbusClient client = cluster.createClient()) {
       Admin admin = client.getAdmin();
+      List<Problem> differences =
+          admin.getClusterStatus().problems().stream()
+              .filter(problem -> DIFFERENCE_KINDS.contains(problem.kind()))
+              .toList();
       admin.promoteStandby();
       List<StreamDescription> streams =
           wait.pollUntilDone(output, admin::listStreams, PromoteCommand::findPendingWork);
@@ -57,6 +67,14 @@ final class PromoteCommand implements Callable<Integer> {
       output.printText(
           pendingWork.orElse(
               "the cluster is a primary. The old primary's records from each END_OFFSET on are lost."));
+      differences.forEach(
+          problem ->
+              output.printWarning(
+                  "before the promotion, the status showed %s of %s: %s"
+                      .formatted(
+                          problem.kind(),
+                          String.join(", ", problem.subjects()),
+                          problem.description())));
       return (pendingWork.isPresent() ? ExitCode.IN_PROGRESS : ExitCode.SUCCESS).getValue();
     }
   }

@@ -38,7 +38,8 @@ final class SwitchoverCommand implements Callable<Integer> {
       Optional<String> pendingWork = PromoteCommand.findPendingWork(streams);
       output.printResult(
           new Result(streams.size(), pendingWork.isEmpty()),
-          pendingWork.orElse("the cluster is the primary, and the other one is its standby"));
+          pendingWork.orElse(
+              "the cluster is the primary. The other one takes no appends, and follows as its standby once it reaches this one."));
       return (pendingWork.isPresent() ? ExitCode.IN_PROGRESS : ExitCode.SUCCESS).getValue();
     }
   }

@@ -57,7 +57,12 @@ public final class Output {
 
   /** Prints the message of a failure that does not end the command, on standard error. */
   public void printError(Exception failure) {
-    command.commandLine().getErr().println("orderbus: " + failure.getMessage());
+    printWarning(String.valueOf(failure.getMessage()));
+  }
+
+  /** Prints {@code text} on standard error, with JSON output too. */
+  public void printWarning(String text) {
+    command.commandLine().getErr().println("orderbus: " + text);
   }
 
   /** Prints one line for each component of {@code result}, or a JSON object. */

@@ -348,16 +348,23 @@ final class DefaultAdmin implements Admin {
             executeCommand(operation, new Command.RequestFailback(ranges, /* isDryRun= */ false)));
   }
 
-  /** A standby that is behind would stall the appends, and then cancel the switchover. */
+  /** A standby that lacks anything would stall the appends, and then cancel the switchover. */
   private void requestSwitchover(Operation<Void> operation, ClusterReport report) {
     ClusterStatuses.toStatus(report).problems().stream()
-        .filter(problem -> problem.kind().startsWith("standby_"))
+        .filter(
+            problem ->
+                problem.kind().startsWith("standby_")
+                    || problem.kind().equals("history_unreadable"))
         .findFirst()
         .ifPresentOrElse(
             problem ->
                 operation.fail(
                     Code.PRECONDITION_FAILED,
-                    "the cluster cannot take over while its status shows " + problem.kind()),
+                    "the cluster cannot take over while its status shows %s of %s: %s"
+                        .formatted(
+                            problem.kind(),
+                            String.join(", ", problem.subjects()),
+                            problem.description())),
             () ->
                 executeCommand(
                     operation, new Command.RequestSwitchover(report.metadata().version())));

@@ -216,10 +216,11 @@ final class RetriedRequest implements Cancellable {
       return true;
     }
     // The conflicting epoch can be a successor of the one that another attempt has started or
-    // ended.
+    // ended. A standby can have been the primary at that attempt.
     if (command instanceof ReaderCommands.DeleteReader
         || (command instanceof ReaderCommands.ClaimReader claim && claim.replacesPosition())) {
-      return failure.code() == ErrorCode.PRODUCER_FENCED;
+      return failure.code() == ErrorCode.PRODUCER_FENCED
+          || failure.equals(Result.Failure.createStandbyRefusal());
     }
     if (command instanceof Command.OperatorCommand || command instanceof Command.DeleteSnapshot) {
       return failure.code() == ErrorCode.PERMISSION_DENIED;

@@ -16,6 +16,7 @@ import io.orderbus.protocol.metadata.ClusterTerm.Transition;
 import io.orderbus.protocol.metadata.LostHistory;
 import io.orderbus.protocol.metadata.Origin;
 import io.orderbus.protocol.metadata.StreamAttribute.Deleting;
+import io.orderbus.protocol.metadata.StreamAttribute.Mirror;
 import io.orderbus.protocol.metadata.StreamAttribute.Truncation;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import java.util.List;
@@ -184,7 +185,8 @@ record TermTransitions(ClusterMetadata metadata, long incarnation, int lastStrea
                         .filter(
                             stream ->
                                 !stream.isDeleting()
-                                    && stream.findAttribute(Truncation.class).isEmpty())
+                                    && (stream.findAttribute(Truncation.class).isEmpty()
+                                        || isLateDeletion(cut)))
                         .map(stream -> orderCut(stream, cut.origins()))
                         .stream())
             .toList();
@@ -205,6 +207,11 @@ record TermTransitions(ClusterMetadata metadata, long incarnation, int lastStrea
             .map(stream -> stream.withoutAttribute(Truncation.class, version))
             .map(this::grantNextEpoch)
             .toList());
+  }
+
+  /** A truncation can wait for the peer's stream, which the peer can delete meanwhile. */
+  private boolean isLateDeletion(AdvanceFailback.Cut cut) {
+    return cut.origins().isEmpty() && metadata.getFeatureLevel() >= Mirror.COMPARISON_FEATURE_LEVEL;
   }
 
   private StreamMetadata orderCut(StreamMetadata stream, List<Origin> origins) {

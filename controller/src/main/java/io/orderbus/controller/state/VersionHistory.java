@@ -1,5 +1,7 @@
 package io.orderbus.controller.state;
 
+import static io.orderbus.protocol.metadata.MetadataUpdate.BLOCK_VERSION_COUNT;
+
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -19,12 +21,6 @@ public final class VersionHistory {
    * @param isAcceptedLoss whether an operator has given up the changes that had such versions
    */
   public record Skip(long previousVersion, long nextVersion, boolean isAcceptedLoss) {}
-
-  /**
-   * An accepted loss continues at a multiple of this, above every version that was lost. The
-   * versions between two multiples are a block.
-   */
-  private static final long BLOCK_VERSION_COUNT = 1L << 48;
 
   private static final long MIN_SKIPPED_COUNT = 1L << 24;
   private static final long MAX_SKIPPED_COUNT = 1L << 34;

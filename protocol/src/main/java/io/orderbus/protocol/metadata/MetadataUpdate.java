@@ -25,6 +25,11 @@ public record MetadataUpdate(
     @Since(4) List<ClientQuota> quotas,
     @Since(value = 4, fallback = "NONE") ClusterTerm term,
     @Since(value = 5, fallback = "NONE") RightsTable rights) {
+  /**
+   * An accepted loss of metadata continues at a multiple of this, at least that far above every
+   * version that was lost. The versions between two multiples are a block.
+   */
+  public static final long BLOCK_VERSION_COUNT = 1L << 48;
 
   /** Creates an update that drops no tombstone, and changes no quota, term or right. */
   public MetadataUpdate(

@@ -502,7 +502,7 @@ final class ExpiryRuleTest {
     applyRule(venue, 2 * RETENTION_SECONDS, /* durationSeconds= */ 140);
   }
 
-  private static void applyRule(ArchiveCluster venue, int ruleSeconds, int durationSeconds) {
+  static void applyRule(ArchiveCluster venue, int ruleSeconds, int durationSeconds) {
     // Each put or copy stores a new array.
     IdentityHashMap<byte[], Integer> agesByContent = new IdentityHashMap<>();
     for (int second = 0; second < durationSeconds; second++) {

@@ -5,7 +5,9 @@ import io.orderbus.broker.role.BrokerTuning;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.EntryType;
+import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.message.StreamChange.AdvanceRetainedStart;
+import io.orderbus.protocol.metadata.StreamAttribute.Mirror;
 import io.orderbus.protocol.metadata.StreamAttribute.Retention;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import java.util.List;
@@ -90,8 +92,10 @@ final class MirrorOffload {
   /**
    * Expires what the primary has. That had copied the pages of evicted producers first, to
    * somewhere below its watermark. So the mirror waits until it has offloaded as much.
+   *
+   * @param mayExpire whether a restore would find the mirror's current snapshots
    */
-  void followRetention(StreamMetadata source) {
+  void followRetention(StreamMetadata source, boolean mayExpire) {
     StreamMetadata metadata = stream.getMetadata();
     if (pendingMarks == null) {
       pendingMarks = source;
@@ -104,9 +108,10 @@ final class MirrorOffload {
     if (pendingExpiry == null || pendingExpiry.getRetainedStart().index() <= startIndex) {
       pendingExpiry = source.getRetainedStart().index() > startIndex ? source : null;
     }
-    if (pendingExpiry != null
+    if (mayExpire
+        && pendingExpiry != null
         && metadata.offloadedIndex() >= pendingExpiry.offloadedIndex()
-        && metadata.getSnapshots().allowsStart(pendingExpiry.getRetainedStart())) {
+        && allowsStart(pendingExpiry.getRetainedStart(), source)) {
       proposer.propose(new AdvanceRetainedStart(pendingExpiry.getRetainedStart()));
     }
   }
@@ -123,6 +128,18 @@ final class MirrorOffload {
         maxAgeMillis,
         known.clockMillis(),
         maxAgeMillis == Retention.FOREVER ? List.of() : known.marks());
+  }
+
+  /** A snapshot that the primary has admitted at {@code start} needs nothing before it. */
+  private boolean allowsStart(LogPosition start, StreamMetadata source) {
+    boolean admitsEqualOffset =
+        stream.broker().metadata().getFeatureLevel() >= Mirror.COMPARISON_FEATURE_LEVEL;
+    return stream.getMetadata().getSnapshots().committed().stream()
+        .allMatch(
+            snapshot ->
+                start.offset() < snapshot.upload().offset()
+                    || (admitsEqualOffset
+                        && source.getSnapshots().findCommitted(snapshot.getId()).isPresent()));
   }
 
   private void endObject() {

@@ -5,6 +5,7 @@ import io.orderbus.archive.StreamDescriptor;
 import io.orderbus.broker.owner.proposal.ChangeProposer;
 import io.orderbus.broker.primary.Feed;
 import io.orderbus.broker.primary.PrimaryCluster;
+import io.orderbus.broker.primary.StreamComparison;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.log.Entry;
@@ -105,16 +106,13 @@ final class MirrorRestart implements Feed.Listener, Cancellable {
 
   /** The puts precede the proposal, so a promotion must know which generations they can name. */
   private boolean isGenerationRecorded(StreamMetadata source) {
-    return Origin.countSkips(source.getOrigins())
+    return Origin.countSkips(listEarlierOrigins(source))
         <= stream.getMetadata().findAttribute(Mirror.class).orElseThrow().primarySkipCount();
   }
 
-  /** All of a mirror's objects are under its own cluster's prefix. */
   private List<Origin> listEarlierOrigins(StreamMetadata source) {
-    return source.getOrigins().stream()
-        .filter(origin -> origin.end().index() < source.getRetainedStart().index())
-        .map(origin -> origin.withClusterId(stream.broker().config().clusterId()))
-        .toList();
+    return new StreamComparison(stream.getMetadata(), source)
+        .listRestartOrigins(stream.broker().config().clusterId());
   }
 
   private void confirmObject(RestartMirror restart, LogPosition end) {

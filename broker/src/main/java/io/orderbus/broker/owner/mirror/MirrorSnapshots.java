@@ -1,5 +1,6 @@
 package io.orderbus.broker.owner.mirror;
 
+import io.orderbus.archive.SnapshotObjects.Marker;
 import io.orderbus.broker.owner.proposal.ChangeProposer;
 import io.orderbus.broker.primary.PrimaryCluster;
 import io.orderbus.broker.role.StreamContext;
@@ -10,9 +11,11 @@ import io.orderbus.protocol.metadata.Snapshot;
 import io.orderbus.protocol.metadata.StreamAttribute.Snapshots;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +36,10 @@ final class MirrorSnapshots {
   /** The copies that have started, by snapshot id. A failed one continues where it has stopped. */
   private final Map<Long, SnapshotCopy> copiesById = new TreeMap<>();
 
+  /** The committed snapshots whose markers this owner has stored. */
+  private final Set<Snapshot> markedSnapshots = new HashSet<>();
+
+  private boolean isStoringMarker;
   private @Nullable SnapshotCopy runningCopy;
   private Optional<Snapshot> obsoleteSnapshot = Optional.empty();
   private long lastStartedId;
@@ -68,16 +75,40 @@ final class MirrorSnapshots {
     }
   }
 
-  boolean hasUploads() {
-    return !stream.getMetadata().getSnapshots().uploads().isEmpty();
+  /**
+   * Returns whether each committed snapshot has its marker, and else stores one. Until then, a
+   * restore finds only the snapshot that it has replaced, and needs that one's records.
+   */
+  boolean confirmCommitMarkers() {
+    List<Snapshot> committed = stream.getMetadata().getSnapshots().committed();
+    markedSnapshots.retainAll(committed);
+    Optional<Snapshot> unmarked =
+        committed.stream().filter(snapshot -> !markedSnapshots.contains(snapshot)).findFirst();
+    if (unmarked.isPresent() && !isStoringMarker && stream.timer().hasReached(retryNanos)) {
+      isStoringMarker = true;
+      stream
+          .broker()
+          .archive()
+          .getSnapshots()
+          .storeMarker(
+              Marker.COMMIT,
+              stream.getStreamId(),
+              unmarked.get(),
+              () -> {
+                isStoringMarker = false;
+                markedSnapshots.add(unmarked.get());
+                stream.timer().requestTick();
+              },
+              _ -> {
+                isStoringMarker = false;
+                delayRetry(FAILURE_DELAY_NANOS);
+              });
+    }
+    return unmarked.isEmpty();
   }
 
-  /** Returns whether the mirror has exactly the snapshots of {@code source}, and its last id. */
-  boolean hasAllOf(StreamMetadata source) {
-    Snapshots local = stream.getMetadata().getSnapshots();
-    return !hasUploads()
-        && obsoleteSnapshot.isEmpty()
-        && local.followPrimary(source.getSnapshots()).equals(local);
+  boolean hasUploads() {
+    return !stream.getMetadata().getSnapshots().uploads().isEmpty();
   }
 
   /** Returns whether a snapshot is being copied, or cannot be. */

@@ -1,11 +1,13 @@
 package io.orderbus.broker.owner.mirror;
 
 import io.orderbus.broker.log.StreamLog;
+import io.orderbus.broker.owner.offload.SnapshotRenewal;
 import io.orderbus.broker.owner.proposal.ChangeProposer;
 import io.orderbus.broker.primary.Feed;
 import io.orderbus.broker.primary.PrimaryCluster;
-import io.orderbus.broker.primary.SettingsSync;
 import io.orderbus.broker.primary.StandbyMonitor;
+import io.orderbus.broker.primary.StreamComparison;
+import io.orderbus.broker.primary.StreamComparison.Identity;
 import io.orderbus.broker.role.Availability;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.protocol.health.Problem;
@@ -15,16 +17,22 @@ import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.message.StreamChange.AdvanceMirrorPhase;
 import io.orderbus.protocol.message.StreamChange.ConfirmHandover;
 import io.orderbus.protocol.message.StreamChange.EndGeneration;
+import io.orderbus.protocol.message.StreamChange.SetOrphaned;
 import io.orderbus.protocol.metadata.ClusterTerm.ClusterRole;
 import io.orderbus.protocol.metadata.Origin;
+import io.orderbus.protocol.metadata.Snapshot;
 import io.orderbus.protocol.metadata.StreamAttribute.Mirror;
 import io.orderbus.protocol.metadata.StreamAttribute.Mirror.Phase;
+import io.orderbus.protocol.metadata.StreamAttribute.Orphaned;
+import io.orderbus.protocol.metadata.StreamAttribute.Truncation;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.protocol.statistics.StreamStatistics.Lag;
 import io.orderbus.transport.Backoff;
 import io.orderbus.transport.DeferredTask;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +51,7 @@ public final class MirrorWriter implements Feed.Listener, StandbyMonitor.Member 
   private final MirrorLag lag;
   private final MirrorOffload offload;
   private final MirrorSnapshots snapshots;
+  private final SnapshotRenewal renewal;
   private final Backoff retryBackoff = new Backoff(Duration.ofMillis(50), Duration.ofSeconds(1));
 
   private @Nullable Feed feed;
@@ -57,6 +66,9 @@ public final class MirrorWriter implements Feed.Listener, StandbyMonitor.Member 
 
   /** Why the log cannot continue without an operator. */
   private @Nullable ReportedProblem stopProblem;
+
+  /** See {@link StreamComparison#findMissingStart}. */
+  private Optional<String> missingStart = Optional.empty();
 
   private String delayCause = "";
   private boolean canStore;
@@ -86,6 +98,7 @@ public final class MirrorWriter implements Feed.Listener, StandbyMonitor.Member 
     this.lag = new MirrorLag(log, stream.broker().controllers().getClock());
     this.offload = new MirrorOffload(stream, proposer);
     this.snapshots = new MirrorSnapshots(stream, proposer, primary);
+    this.renewal = new SnapshotRenewal(stream);
     this.retryNanos = stream.broker().eventLoop().getTimeNanos();
     monitor.addMember(stream.getStreamId(), this);
   }
@@ -110,25 +123,41 @@ public final class MirrorWriter implements Feed.Listener, StandbyMonitor.Member 
   /** Call it at each tick. {@code needsSpace} is whether a member of the ensemble is full. */
   public void update(Availability availability, boolean needsSpace) {
     canStore = availability == Availability.AVAILABLE;
-    // A handover waits for the snapshots, which are copied only after their records' offload.
+    StreamMetadata metadata = stream.getMetadata();
+    StreamComparison comparison =
+        primary
+            .findStream(stream.getStreamId())
+            .map(source -> new StreamComparison(metadata, source))
+            .orElse(null);
+    // A handover waits for the snapshots and the expiries, and both need an offload first.
     offload.endObjectIfDue(
-        needsSpace || (primary.findOffer().isPresent() && snapshots.hasUploads()));
+        needsSpace
+            || (primary.findOffer().isPresent()
+                && (snapshots.hasUploads()
+                    || (comparison != null && comparison.isExpiryPending()))));
     stopProblem = null;
-    StreamMetadata source = primary.findStream(stream.getStreamId()).orElse(null);
     if (stream.broker().metadata().getTerm().role() == ClusterRole.PROMOTED) {
       completePromotion();
-    } else if (stream.getMetadata().findPendingTruncation().isPresent()) {
-      truncateLog(stream.getMetadata().findPendingTruncation().get().getEnd());
-    } else if (source == null) {
+    } else if (metadata.findPendingTruncation().isPresent()) {
+      applyTruncation(metadata.findPendingTruncation().get());
+    } else if (updateOrphanMark()) {
+      stopMirror(
+          "the primary has lost it from its metadata, so only this cluster has its records. No later stream of this name is copied, and a promotion is refused.",
+          "Read what you need from this cluster. Then, once its upgrade is finalized, run here: orderbus stream delete STREAM");
+    } else if (comparison == null) {
       stopFeed(
           primary.hasMetadata() && primary.isFollowed()
               ? "the primary has no such stream"
               : "its metadata is unknown");
     } else if (restart != null) {
-      restart.update(source);
+      restart.update(comparison.source());
     } else {
-      followSource(source, new HistoryComparison(stream.getMetadata(), source, getNextPosition()));
+      followSource(comparison);
     }
+    renewal.updateMirror(
+        comparison == null || stopProblem != null
+            ? List.of()
+            : comparison.source().getRetention().marks());
   }
 
   public void handleCommit() {
@@ -141,6 +170,7 @@ public final class MirrorWriter implements Feed.Listener, StandbyMonitor.Member 
   public void close() {
     closed = true;
     snapshots.cancel();
+    renewal.close();
     stopFeed("");
     if (restart != null) {
       restart.cancel();
@@ -210,6 +240,15 @@ public final class MirrorWriter implements Feed.Listener, StandbyMonitor.Member 
       }
       sink.accept(StandbyMonitor.createLagProblem(stream.getStreamId(), cause));
     } else {
+      missingStart.ifPresent(
+          cause ->
+              sink.accept(
+                  ReportedProblem.ofStream(
+                      Problem.Kind.STANDBY_LAGGING,
+                      stream.getStreamId(),
+                      "%s. A switchover is refused, and a promotion would lose them."
+                          .formatted(cause),
+                      "Wait until the primary has expired them, or replace this cluster with an empty standby.")));
       snapshots
           .findLastingFailure()
           .ifPresent(
@@ -218,25 +257,56 @@ public final class MirrorWriter implements Feed.Listener, StandbyMonitor.Member 
   }
 
   private void updateMonitor() {
-    monitor.setCaughtUp(this, lag.isCaughtUp() && !snapshots.hasCopies());
+    monitor.setCaughtUp(this, lag.isCaughtUp() && !snapshots.hasCopies() && missingStart.isEmpty());
   }
 
   private LogPosition getNextPosition() {
     return new LogPosition(log.getLastIndex() + 1, log.getEndOffset());
   }
 
-  private void followSource(StreamMetadata source, HistoryComparison history) {
-    if (history.hasDiverged()) {
+  /**
+   * Returns whether the primary has lost the stream. The metadata records that, since a promotion
+   * must know it without the primary.
+   */
+  private boolean updateOrphanMark() {
+    boolean isMarked = stream.getMetadata().findAttribute(Orphaned.class).isPresent();
+    Identity identity = primary.compareIdentity(stream.getStreamId());
+    if (isMarked && identity == Identity.IN_BOTH) {
+      // Either this broker's copy is stale, or the primary has started on yet another backup.
+      stream.timer().requestTick();
+      if (primary.isAnswering()) {
+        proposer.propose(new SetOrphaned(false));
+      }
+    } else if (!isMarked && identity == Identity.MISSING_IN_PEER) {
+      if (stream.broker().metadata().getFeatureLevel() >= Mirror.COMPARISON_FEATURE_LEVEL) {
+        proposer.propose(new SetOrphaned(true));
+      } else {
+        stream.timer().requestTick();
+      }
+    }
+    return isMarked || identity == Identity.MISSING_IN_PEER;
+  }
+
+  private void followSource(StreamComparison comparison) {
+    StreamMetadata source = comparison.source();
+    LogPosition next = getNextPosition();
+    if (comparison.hasDiverged(next)) {
       stopMirror(
-          "its history differs from the primary's, after an accepted loss in either cluster. It may have acknowledged records that the primary has lost.",
+          "its history differs from the primary's from offset %d on, after an accepted loss in either cluster. It may have acknowledged records that the primary has lost."
+              .formatted(comparison.getDivergenceOffset()),
           "Read what you need from this cluster, and then replace it with an empty standby.");
       return;
     }
-    offload.followRetention(source);
+    offload.followRetention(
+        source, comparison.isExpiryPending() && snapshots.confirmCommitMarkers());
     snapshots.update(source);
-    if (history.isAtOriginEnd()) {
+    if (missingStart.isPresent() || comparison.findMissingStart().isPresent()) {
+      missingStart = comparison.findMissingStart();
+      updateMonitor();
+    }
+    if (comparison.isAtOriginEnd(next)) {
       stopFeed("it repeats a restore or an accepted loss of the primary");
-      Origin origin = history.findNextOrigin().orElseThrow();
+      Origin origin = comparison.findNextOrigin().orElseThrow();
       endGeneration(origin.skipCount(), origin.historyId());
     } else if (!canStore) {
       // Its entries would hold the credit that other streams need.
@@ -245,26 +315,42 @@ public final class MirrorWriter implements Feed.Listener, StandbyMonitor.Member 
       if (lag.isWithinLimit() && getPhase() == Phase.COPYING) {
         proposer.propose(new AdvanceMirrorPhase(Phase.FOLLOWING));
       }
-      if (history.findNextOrigin().isEmpty()) {
-        primary.findOffer().ifPresent(offer -> confirmHandover(offer.number(), source));
-      }
-    } else if (history.isNextEntryExpired()) {
-      handleExpiry(source);
+      primary.findOffer().ifPresent(offer -> confirmHandover(offer.number(), comparison));
+    } else if (comparison.isExpiredInSource(next)) {
+      handleExpiry(comparison);
     } else {
-      startFeed(source, history);
+      startFeed(source, comparison);
     }
   }
 
   /** The feed is of an epoch that orders nothing, so the end in its status is final. */
-  private void confirmHandover(long termNumber, StreamMetadata source) {
-    StreamMetadata metadata = stream.getMetadata();
-    if (lag.isCaughtUp()
-        && snapshots.hasAllOf(source)
-        && !SettingsSync.hasNewerSettings(source, metadata)
-        && !metadata.hasConfirmedHandover(termNumber)) {
+  private void confirmHandover(long termNumber, StreamComparison comparison) {
+    StreamMetadata source = comparison.source();
+    boolean isReadable =
+        !stream.broker().unreadableHistory().getStreamIds().contains(stream.getStreamId());
+    if (!isReadable) {
+      stream.timer().requestTick();
+    }
+    if (comparison.findHandoverObstacle(lag.isCaughtUp(), isReadable).isEmpty()
+        && !comparison.mirror().hasConfirmedHandover(termNumber)) {
       proposer.propose(
           new ConfirmHandover(termNumber, source.version(), offload.selectRetention(source)));
     }
+  }
+
+  /** Once the common history has expired in both clusters, no entry before the cut is needed. */
+  private void applyTruncation(Truncation order) {
+    StreamMetadata metadata = stream.getMetadata();
+    Origin promotion =
+        order.origins().get(Origin.countCommon(metadata.getOrigins(), order.origins()));
+    if (!StreamComparison.hasExpiredUpTo(metadata, promotion.end())) {
+      truncateLog(order.getEnd());
+      return;
+    }
+    if (restart == null) {
+      restart = new MirrorRestart(stream, proposer, primary);
+    }
+    primary.findPeerStream(stream.getStreamId()).ifPresent(restart::update);
   }
 
   private void truncateLog(LogPosition end) {
@@ -291,7 +377,7 @@ public final class MirrorWriter implements Feed.Listener, StandbyMonitor.Member 
     }
   }
 
-  private void startFeed(StreamMetadata source, HistoryComparison history) {
+  private void startFeed(StreamMetadata source, StreamComparison comparison) {
     if (feed != null || !source.isTakeoverComplete()) {
       stopFeed("the stream has no serving owner in the primary");
     }
@@ -299,21 +385,30 @@ public final class MirrorWriter implements Feed.Listener, StandbyMonitor.Member 
         && log.getCommitIndex() == log.getLastIndex()
         && stream.timer().hasReached(retryNanos)) {
       feedEndIndex =
-          history.findNextOrigin().map(origin -> origin.end().index()).orElse(Long.MAX_VALUE);
+          comparison.findNextOrigin().map(origin -> origin.end().index()).orElse(Long.MAX_VALUE);
       feed = primary.startFeed(source, getNextPosition(), this).orElse(null);
     }
   }
 
-  /** An idle stream can also fall behind the retention, but then it lacks no record. */
-  private void handleExpiry(StreamMetadata source) {
-    if (getPhase() == Phase.COPYING || source.getRetainedStart().offset() == log.getEndOffset()) {
+  /**
+   * An idle stream can also fall behind the retention, but then it lacks no record. Its snapshot
+   * can still hold earlier ones, and the successor can be copied only after the restart.
+   */
+  private void handleExpiry(StreamComparison comparison) {
+    StreamMetadata source = comparison.source();
+    boolean lacksRecords = source.getRetainedStart().offset() != log.getEndOffset();
+    Optional<Snapshot> snapshot = comparison.findSnapshotAwaitingSuccessor();
+    if (getPhase() == Phase.COPYING || (!lacksRecords && snapshot.isEmpty())) {
       stopFeed("it restarts at the primary's first retained record");
       restart = new MirrorRestart(stream, proposer, primary);
       restart.update(source);
       return;
     }
     stopMirror(
-        "its next records have expired in the primary, so it cannot continue without a gap.",
+        lacksRecords
+            ? "its next records have expired in the primary, so it cannot continue without a gap."
+            : "its next entries have expired in the primary. To continue, it must give up the snapshot of %s before it has the next one."
+                .formatted(snapshot.orElseThrow().getProducerName()),
         "To give up its records, which have all expired in the primary, and copy the retained ones, run: orderbus stream skip-expired STREAM");
     if (getPhase() == Phase.FOLLOWING) {
       proposer.propose(new AdvanceMirrorPhase(Phase.EXPIRED));

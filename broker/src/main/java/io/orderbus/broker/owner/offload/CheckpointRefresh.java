@@ -37,14 +37,21 @@ final class CheckpointRefresh {
     }
   }
 
-  /** The timestamp covers the time under earlier owners, unless it is in the future. */
+  /**
+   * Returns the time of the last committed entry on the loop's clock. Its timestamp covers the time
+   * under earlier owners, unless it is in the future.
+   */
+  static long estimateLastEntryNanos(StreamContext stream) {
+    long ageMicros =
+        stream.broker().controllers().getClock().getTimeMicros()
+            - stream.log().getCommitTimestampMicros();
+    long ageNanos = Math.clamp(TimeUnit.MICROSECONDS.toNanos(ageMicros), 0, Long.MAX_VALUE / 4);
+    return stream.broker().eventLoop().getTimeNanos() - ageNanos;
+  }
+
   private boolean isIdleFor(long durationNanos) {
     if (activityNanos.isEmpty()) {
-      long ageMicros =
-          stream.broker().controllers().getClock().getTimeMicros()
-              - stream.log().getCommitTimestampMicros();
-      long ageNanos = Math.clamp(TimeUnit.MICROSECONDS.toNanos(ageMicros), 0, Long.MAX_VALUE / 4);
-      activityNanos = OptionalLong.of(stream.broker().eventLoop().getTimeNanos() - ageNanos);
+      activityNanos = OptionalLong.of(estimateLastEntryNanos(stream));
     }
     return stream.timer().hasReached(activityNanos.getAsLong() + durationNanos);
   }

@@ -8,6 +8,7 @@ import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.metadata.SnapshotUpload;
 import io.orderbus.protocol.metadata.StreamAttribute.Retention;
 import io.orderbus.protocol.metadata.StreamMetadata;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * retention. It repeatedly requests a pass over their objects, which copies those that are older
  * than half the retention. The bucket has the ages, so a new owner continues where the last ended.
  */
-final class SnapshotRenewal {
+public final class SnapshotRenewal {
   /** An object waits for its pass for at most the due age divided by this. */
   private static final int PASSES_PER_DUE_AGE = 4;
 
@@ -34,22 +35,59 @@ final class SnapshotRenewal {
   /** The time of the last pass that included the objects of unknown age. */
   private long fullPassNanos;
 
-  SnapshotRenewal(StreamContext stream) {
+  // A mirror's last committed entry, and its time on the loop's clock.
+  private long lastEntryIndex = -1;
+  private long lastEntryNanos;
+
+  public SnapshotRenewal(StreamContext stream) {
     this.stream = stream;
     this.clock = stream.broker().clock();
   }
 
+  /** Call it at each tick of a stream that takes appends. */
   void update() {
     StreamMetadata metadata = stream.getMetadata();
-    LogPosition heldStart = findHeldStart(metadata).orElse(null);
+    renewFrom(findHeldStart(metadata, metadata.getRetention().marks()).orElse(null));
+  }
+
+  /**
+   * Call it at each tick of a mirror. That depends on the primary for its expiries, and for the
+   * checkpoints and pages of an idle stream. So it renews all that it retains once those are
+   * overdue.
+   *
+   * @param marks the primary's, which show what it will expire; without them, more is renewed
+   */
+  public void updateMirror(List<Retention.Mark> marks) {
+    StreamMetadata metadata = stream.getMetadata();
+    renewFrom(
+        metadata.getRetention().maxAgeMillis() != Retention.FOREVER && isEntryOverdue()
+            ? metadata.getRetainedStart()
+            : findHeldStart(metadata, marks).orElse(null));
+  }
+
+  /** The primary's {@link CheckpointRefresh} adds an entry within the due age. */
+  private boolean isEntryOverdue() {
+    if (lastEntryIndex != stream.log().getCommitIndex()) {
+      lastEntryIndex = stream.log().getCommitIndex();
+      lastEntryNanos = CheckpointRefresh.estimateLastEntryNanos(stream);
+    }
+    long dueAgeNanos = getDueAgeNanos();
+    return stream
+        .timer()
+        .hasReached(lastEntryNanos + dueAgeNanos + dueAgeNanos / PASSES_PER_DUE_AGE);
+  }
+
+  private long getDueAgeNanos() {
+    long maxAgeMillis = stream.getMetadata().getRetention().maxAgeMillis();
+    return Math.max(RefreshInterval.MIN_NANOS, TimeUnit.MILLISECONDS.toNanos(maxAgeMillis) / 2);
+  }
+
+  private void renewFrom(@Nullable LogPosition heldStart) {
     if (heldStart == null) {
       close();
       return;
     }
-    long dueAgeNanos =
-        Math.max(
-            RefreshInterval.MIN_NANOS,
-            TimeUnit.MILLISECONDS.toNanos(metadata.getRetention().maxAgeMillis()) / 2);
+    long dueAgeNanos = getDueAgeNanos();
     long intervalNanos = Math.min(dueAgeNanos / PASSES_PER_DUE_AGE, MAX_PASS_INTERVAL_NANOS);
     boolean isFull =
         passStart == null
@@ -62,11 +100,11 @@ final class SnapshotRenewal {
       fullPassNanos = isFull ? passNanos : fullPassNanos;
       var request =
           new RenewalRequest(heldStart, TimeUnit.NANOSECONDS.toMillis(dueAgeNanos), isFull);
-      stream.broker().archive().renewObjects(metadata, request);
+      stream.broker().archive().renewObjects(stream.getMetadata(), request);
     }
   }
 
-  void close() {
+  public void close() {
     if (passStart != null) {
       passStart = null;
       stream.broker().archive().cancelRenewal(stream.getStreamId());
@@ -74,9 +112,9 @@ final class SnapshotRenewal {
   }
 
   /** Returns the position at which the snapshots stop the expiry, if there are both. */
-  private static Optional<LogPosition> findHeldStart(StreamMetadata metadata) {
-    Retention retention = metadata.getRetention();
-    if (retention.maxAgeMillis() == Retention.FOREVER
+  private static Optional<LogPosition> findHeldStart(
+      StreamMetadata metadata, List<Retention.Mark> marks) {
+    if (metadata.getRetention().maxAgeMillis() == Retention.FOREVER
         || metadata.getSnapshots().lastSnapshotId() == 0) {
       return Optional.empty();
     }
@@ -85,7 +123,7 @@ final class SnapshotRenewal {
         .min(Long::compare)
         .map(
             snapshotOffset ->
-                retention.marks().stream()
+                marks.stream()
                     .map(Retention.Mark::checkpoint)
                     .takeWhile(checkpoint -> checkpoint.offset() < snapshotOffset)
                     .reduce(metadata.getRetainedStart(), (_, later) -> later));
