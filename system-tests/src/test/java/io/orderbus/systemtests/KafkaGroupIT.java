@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.orderbus.cli.local.Ports;
 import io.orderbus.client.NamedReader;
 import io.orderbus.client.OrderbusClient;
+import io.orderbus.client.OrderbusException;
 import io.orderbus.client.Producer;
 import io.orderbus.client.ReaderOptions;
 import io.orderbus.client.RecordBatch;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -18,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -145,10 +148,25 @@ class KafkaGroupIT {
   @Test
   void groupsLeaveNamesForOtherReaders() throws IOException {
     createTopic("crowded", 1);
-    IntStream.range(0, 899)
-        .mapToObj(index -> client.getNamedReaders().setPositionAsync("crowded", "g" + index, 0))
-        .toList()
-        .forEach(CompletableFuture::join);
+    // A setting fails with UNAVAILABLE if the stream's owner changes meanwhile.
+    for (List<Integer> indexes :
+        IntStream.range(0, 899).boxed().gather(Gatherers.windowFixed(100)).toList()) {
+      Awaitility.await()
+          .atMost(KafkaEndpoint.TIMEOUT)
+          .pollDelay(Duration.ZERO)
+          .ignoreExceptionsMatching(
+              failure ->
+                  failure.getCause() instanceof OrderbusException cause
+                      && cause.getCode() == OrderbusException.Code.UNAVAILABLE)
+          .untilAsserted(
+              () ->
+                  indexes.stream()
+                      .map(
+                          index ->
+                              client.getNamedReaders().setPositionAsync("crowded", "g" + index, 0))
+                      .toList()
+                      .forEach(CompletableFuture::join));
+    }
     try (var connection = new KafkaConnection(port)) {
       assertThat(commitOffset(connection, "last", "crowded", 0)).isEqualTo(Errors.NONE);
       assertThat(commitOffset(connection, "extra", "crowded", 0))
