@@ -8,6 +8,7 @@ tests:
     interval: 15s
     input_series:
       - {series: 'up{job="orderbus", instance="a:1"}', values: 1x10 0x3 1x30}
+      - {series: 'up{job="orderbus", instance="b:1"}', values: 1x45}
       - {series: 'orderbus_node_ready{cluster_id="v", node="broker-a"}', values: 1x45}
       - {series: 'orderbus_controller_leader{cluster_id="v", instance="a:1"}', values: 1x10 stale}
       - {series: 'orderbus_controller_leader{cluster_id="v", instance="b:1"}', values: 0x11 1x33}
@@ -92,6 +93,7 @@ tests:
     interval: 15s
     input_series:
       - {series: 'up{job="orderbus", instance="c:1"}', values: 0x20}
+      - {series: 'up{job="orderbus", instance="b:1"}', values: 1x20}
       - {series: 'up{job="other", instance="x:1"}', values: 0x20}
       - {series: 'orderbus_cluster_node_up{cluster_id="v", node="storage-a"}', values: 1x20}
       - {series: 'orderbus_cluster_node_up{cluster_id="v", node="storage-c", instance="a:1"}', values: 0x2 stale}
@@ -133,6 +135,43 @@ tests:
         exp_samples:
           - {labels: '{alertname="OrderbusNoControllerQuorum", cluster_id="electing"}', value: 1}
           - {labels: '{alertname="OrderbusNoControllerQuorum", cluster_id="gone"}', value: 1}
+
+  - name: all nodes of one cluster stop, beside a cluster that loses one node
+    interval: 15s
+    input_series:
+      - {series: 'up{job="orderbus", instance="a:1"}', values: 1x3 0x300}
+      - {series: 'orderbus_node_ready{cluster_id="down", instance="a:1"}', values: 1x3 stale}
+      - {series: 'up{job="orderbus", instance="b:1"}', values: 1x3 0x300}
+      - {series: 'orderbus_node_ready{cluster_id="up", instance="b:1"}', values: 1x3 stale}
+      - {series: 'up{job="orderbus", instance="c:1"}', values: 1x304}
+      - {series: 'orderbus_node_ready{cluster_id="up", instance="c:1"}', values: 1x304}
+      - {series: 'orderbus_controller_leader{cluster_id="up", instance="c:1"}', values: 1x304}
+      - {series: 'orderbus_controller_leader{cluster_id="down", instance="a:1"}', values: 1x3 stale}
+    promql_expr_test:
+      - expr: &critical 'count by (alertname, cluster_id) (ALERTS{alertstate="firing", severity="critical"})'
+        eval_time: 45s
+        exp_samples: []
+      - expr: *critical
+        eval_time: 75s
+        exp_samples: &unreachable
+          - {labels: '{alertname="OrderbusClusterUnreachable", cluster_id="down"}', value: 1}
+      - expr: *critical
+        eval_time: 70m
+        exp_samples: *unreachable
+
+  - name: Prometheus has never scraped a node
+    interval: 15s
+    input_series:
+      - {series: 'up{job="orderbus", instance="a:1"}', values: 0x4}
+      - {series: 'up{job="orderbus", instance="b:1"}', values: 0x4}
+    alert_rule_test:
+      - alertname: OrderbusClusterUnreachable
+        eval_time: 15s
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: No node of orderbus can be scraped, so the cluster may be down.
+              action: Check the nodes, their certificates and the right of Prometheus. For a retired cluster, silence this for a day.
 
   - name: a stream stays unavailable, and another flaps between owners
     interval: 15s

@@ -33,6 +33,17 @@ groups:
             }}{{ end }}{{ end }}
           action: "`orderbus cluster status` says what they wait for."
 
+      # The other critical rules need a current series of some node. The last term needs no earlier one either.
+      - alert: OrderbusClusterUnreachable
+        expr: |
+          (group by (cluster_id) (last_over_time(orderbus_node_ready[1d])) unless on (cluster_id) orderbus_node_ready)
+            or on () (max(up{job="orderbus"}) == 0)
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: 'No node of {{ or $labels.cluster_id "orderbus" }} can be scraped, so the cluster may be down.'
+          action: Check the nodes, their certificates and the right of Prometheus. For a retired cluster, silence this for a day.
+
       # Any node proves that the cluster exists, so this also fires when no controller can be scraped.
       - alert: OrderbusNoControllerQuorum
         expr: group by (cluster_id) (orderbus_node_ready) unless on (cluster_id) (orderbus_controller_leader == 1)

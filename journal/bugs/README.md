@@ -340,6 +340,11 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [Kafka groups used up a stream's reader names](kafka-groups-exhaust-reader-names.md)
 - [The Kafka endpoint had no total bound on memory, and outlived its client](kafka-endpoint-exhausts-memory.md)
 - [Smaller leads in the Kafka endpoint (partly open)](kafka-leads.md)
+- [A client could exhaust a broker's memory](long-zone-name-exhausts-heap.md)
+- [A new reader for each page bypassed the replay quota](new-readers-bypass-replay-quota.md)
+- [`consume` reported a wait for the replay quota as an outage](replay-quota-reported-as-outage.md)
+- [The loss of all nodes raised no critical alert](total-outage-raises-no-critical-alert.md)
+- [A new quota failed a flooding gateway's accepted writes (partly open)](new-quota-rejects-accepted-writes.md)
 - [`verify` called a bucket with a corrupt bundle intact](corrupt-bundle-called-intact.md)
 - [An empty standby poses as a primary](empty-standby-poses-as-primary.md)
 - [A standby's feed stays at the wrong broker](feed-at-reused-address.md)

@@ -30,11 +30,15 @@ final class ControlMessageQueue {
   /** A connection with more makes the broker handle its oldest message at once. */
   static final int MAX_QUEUED_COUNT = 65_536;
 
+  /** The same for all connections together. A message takes under 1 KiB. */
+  static final int MAX_TOTAL_COUNT = 8 * MAX_QUEUED_COUNT;
+
   private final EventLoop eventLoop;
   private final BiConsumer<Connection, Message> handler;
   private final DeferredTask iterationEndTask;
   private final SequencedMap<Connection, Queue<Message>> queues = new LinkedHashMap<>();
   private final SliceBudget budget;
+  private int totalCount;
 
   ControlMessageQueue(EventLoop eventLoop, BiConsumer<Connection, Message> handler) {
     this.eventLoop = eventLoop;
@@ -56,13 +60,20 @@ final class ControlMessageQueue {
     }
     Queue<Message> queue = queues.computeIfAbsent(connection, _ -> new ArrayDeque<>());
     queue.add(message);
-    if (queue.size() > MAX_QUEUED_COUNT) {
-      handler.accept(connection, queue.remove());
+    if (queue.size() <= MAX_QUEUED_COUNT && totalCount < MAX_TOTAL_COUNT) {
+      totalCount++;
+      return;
     }
+    Message oldest = queue.remove();
+    if (queue.isEmpty()) {
+      queues.remove(connection);
+    }
+    handler.accept(connection, oldest);
   }
 
   void removeConnection(Connection connection) {
-    queues.remove(connection);
+    Queue<Message> queue = queues.remove(connection);
+    totalCount -= queue == null ? 0 : queue.size();
   }
 
   /** None of these has a buffer, which would be invalid later. A renewal has a deadline. */
@@ -90,9 +101,11 @@ final class ControlMessageQueue {
   private void handleNextMessage() {
     Map.Entry<Connection, Queue<Message>> next = queues.pollFirstEntry();
     Connection connection = next.getKey();
+    totalCount--;
     try {
       handler.accept(connection, next.getValue().remove());
     } catch (MalformedDataException e) {
+      totalCount -= next.getValue().size();
       connection.close(String.valueOf(e.getMessage()));
       return;
     }

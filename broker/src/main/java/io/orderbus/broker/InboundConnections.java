@@ -239,10 +239,15 @@ final class InboundConnections implements ConnectionHandler {
 
   @Override
   public void handleMessage(Connection connection, Message message) {
-    if (connection.getPeer().role() == Role.CLIENT) {
-      controlMessages.submitMessage(connection, message);
-    } else {
+    if (connection.getPeer().role() != Role.CLIENT) {
       brokerControlMessages.submitMessage(connection, message);
+    } else if (message instanceof Request request) {
+      CommandStrings.findViolation(request.command())
+          .ifPresentOrElse(
+              failure -> connection.send(new Message.Response(request.requestId(), failure)),
+              () -> controlMessages.submitMessage(connection, request));
+    } else {
+      controlMessages.submitMessage(connection, message);
     }
   }
 

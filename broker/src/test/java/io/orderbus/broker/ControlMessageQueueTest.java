@@ -87,6 +87,23 @@ class ControlMessageQueueTest {
     assertThat(handledMessages).isEqualTo(createDetachments(ControlMessageQueue.MAX_QUEUED_COUNT));
   }
 
+  @Test
+  void boundsTheQueuesOfAllConnectionsTogether() {
+    List<Message> burst = createDetachments(ControlMessageQueue.MAX_QUEUED_COUNT);
+    List<Connection> connections = IntStream.range(0, 9).mapToObj(_ -> createConnection()).toList();
+
+    for (int round = 1; round <= 2; round++) {
+      runIteration(
+          () -> {
+            connections.forEach(
+                each -> burst.forEach(message -> queue.submitMessage(each, message)));
+            connections.forEach(queue::removeConnection);
+          });
+
+      assertThat(handledMessages.size()).isEqualTo(round * burst.size());
+    }
+  }
+
   private void runIteration(Runnable task) {
     eventLoop.execute(task);
     simulator.runFor(Duration.ofSeconds(1));

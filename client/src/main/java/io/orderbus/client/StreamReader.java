@@ -111,6 +111,12 @@ public interface StreamReader extends AutoCloseable {
   State getState();
 
   /**
+   * Returns whether the reader's broker holds back its next record for the client's replay quota.
+   * The reader is then {@link State#BEHIND} without progress, although nothing has failed.
+   */
+  boolean isWaitingForQuota();
+
+  /**
    * Returns the highest end offset that a broker has reported, without a request. Its distance from
    * {@link #getNextOffset} is the reader's lag. Thread-safe.
    */

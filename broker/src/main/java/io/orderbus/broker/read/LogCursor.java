@@ -28,6 +28,11 @@ public final class LogCursor implements Cancellable {
     default boolean prepareVisit() {
       return true;
     }
+
+    /** Returns false to pause the cursor before {@code entry}, which it then offers again. */
+    default boolean admitEntry(Entry entry) {
+      return true;
+    }
   }
 
   /** How much a call of {@link #resume} reads before it lets the event loop do other work. */
@@ -235,17 +240,20 @@ public final class LogCursor implements Cancellable {
         break;
       }
       if (!visitor.prepareVisit()) {
-        paused = true;
-        if (fetchedEntries.isReadable()) {
-          restartPauseTimer();
-        }
+        pauseBeforeEntry();
         break;
       }
+      int readerIndex = fetchedEntries.readerIndex();
       Entry entry =
           fetchedEntries.isReadable() ? Entry.read(fetchedEntries) : log.findEntry(position);
       if (entry == null) {
         fetchEntries();
         continue;
+      }
+      if (!visitor.admitEntry(entry)) {
+        fetchedEntries.readerIndex(readerIndex);
+        pauseBeforeEntry();
+        break;
       }
       visitedBytes += entry.getLength();
       position = entry.getNextPosition();
@@ -265,6 +273,13 @@ public final class LogCursor implements Cancellable {
       releaseFetchedEntries();
     }
     return visitedBytes;
+  }
+
+  private void pauseBeforeEntry() {
+    paused = true;
+    if (fetchedEntries.isReadable()) {
+      restartPauseTimer();
+    }
   }
 
   /** Sets either {@code fetchedEntries} or {@code fetching}. */

@@ -23,6 +23,12 @@ final class AppendThrottle {
    */
   private static final long MAX_OBEDIENT_DEBT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /** What a producer can have accepted before it knew a quota: the default queue, and a window. */
+  private static final long MAX_BACKLOG_BYTES = (64 << 20) + MAX_IN_FLIGHT_BYTES;
+
+  /** The debt that such a backlog may cause. Some debt makes the processes share the new rate. */
+  private static final long MAX_BACKLOG_DEBT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   private final QuotaBucket bucket;
   private final long maxDebtNanos;
   private final Runnable onResume;
@@ -31,6 +37,7 @@ final class AppendThrottle {
   /** All batches up to this sequence are charged, so a retransmission is free. */
   private long chargedSequence;
 
+  private long unchargedBacklogBytes;
   private long inFlightAllowanceBytes;
   private boolean suspended;
 
@@ -44,7 +51,7 @@ final class AppendThrottle {
   void chargeBatch(BatchReader batch, int recordBytes, long ackedSequence) {
     chargedSequence = Math.max(chargedSequence, ackedSequence);
     if (batch.getLastSequence() > chargedSequence) {
-      bucket.chargeLocalBytes(recordBytes);
+      bucket.chargeLocalBytes(recordBytes - exemptBacklog(recordBytes));
       if (batch.getBaseSequence() == chargedSequence + 1) {
         chargedSequence = batch.getLastSequence();
       }
@@ -78,6 +85,23 @@ final class AppendThrottle {
 
   void close() {
     bucket.removeWaiter(resumeTask);
+  }
+
+  /**
+   * Returns how many of {@code recordBytes} are free. A client that obeys a new or lower quota
+   * exceeds it only with the writes that it had accepted before, and a suspension would fail those.
+   */
+  private long exemptBacklog(int recordBytes) {
+    if (!bucket.wasReducedWithin(maxDebtNanos)) {
+      unchargedBacklogBytes = 0;
+      return 0;
+    }
+    long affordableBytes =
+        Math.max(0, bucket.getBalanceBytes() + bucket.countBytes(MAX_BACKLOG_DEBT_NANOS));
+    long exemptBytes =
+        Math.clamp(recordBytes - affordableBytes, 0, MAX_BACKLOG_BYTES - unchargedBacklogBytes);
+    unchargedBacklogBytes += exemptBytes;
+    return exemptBytes;
   }
 
   private void resume() {

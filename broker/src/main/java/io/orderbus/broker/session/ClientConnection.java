@@ -21,6 +21,7 @@ import io.orderbus.protocol.message.ClientMessage.Subscribe;
 import io.orderbus.protocol.message.ClientMessage.Unsubscribe;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.metadata.StreamMetadata;
+import io.orderbus.transport.ClientMemoryBudget;
 import io.orderbus.transport.Connection;
 import io.orderbus.transport.EventLoop;
 import io.orderbus.transport.MessageBatcher;
@@ -36,6 +37,11 @@ import java.util.function.Predicate;
 /** The producer sessions and subscriptions of one client connection. */
 public final class ClientConnection {
   private static final int MAX_ACKS_BYTES = 64 << 10;
+
+  // Estimates of the heap that each takes. A tag is in the request and in the filter.
+  private static final long SESSION_HEAP_BYTES = 1 << 10;
+  private static final long SUBSCRIPTION_HEAP_BYTES = 2 << 10;
+  private static final long TAG_HEAP_BYTES = 48;
 
   private record SessionKey(int streamId, long producerEpoch) {}
 
@@ -56,6 +62,12 @@ public final class ClientConnection {
       new DeferredRequests<>(AttachProducer::streamId);
   private final DeferredRequests<Integer, Subscribe> deferredSubscriptions =
       new DeferredRequests<>(Subscribe::streamId);
+  private final ClientMemoryBudget.Account heapAccount;
+
+  /** For the subscriptions and the deferred ones. */
+  private final IntObjectMap<Long> heapBytesBySubscriptionId = new IntObjectHashMap<>();
+
+  private long subscriptionHeapBytes;
   private long ackTimeNanos;
   private boolean hasAckTime;
 
@@ -67,7 +79,14 @@ public final class ClientConnection {
       ConnectedClient client,
       EventLoop eventLoop,
       IntFunction<Optional<ServedStream>> streams,
-      BooleanSupplier mayDeliver) {
+      BooleanSupplier mayDeliver,
+      ClientMemoryBudget sessionHeap) {
+    this.heapAccount =
+        sessionHeap.openAccount(
+            connection,
+            () ->
+                connection.close(
+                    "the memory for sessions and subscriptions is full, and this client holds the most"));
     this.mayDeliver = mayDeliver;
     this.connection = connection;
     this.client = client;
@@ -160,6 +179,7 @@ public final class ClientConnection {
         .sorted(Comparator.comparingLong(ProducerSession::getProducerEpoch).reversed())
         .forEach(ProducerSession::close);
     subscriptions.values().forEach(Subscription::close);
+    heapAccount.close();
     acks.close();
     progress.close();
   }
@@ -269,6 +289,7 @@ public final class ClientConnection {
     if (stream == null) {
       deferredSessions.addRequest(
           new SessionKey(attach.streamId(), attach.producerEpoch()), attach);
+      countHeap();
       return;
     }
     if (!checkGeneration(stream, attach.generation())) {
@@ -277,6 +298,7 @@ public final class ClientConnection {
     boolean isFirstClient = stream.getClients().isEmpty();
     ProducerSession session = new ProducerSession(this, stream, attach);
     sessions.put(attach.streamId(), attach.producerEpoch(), session);
+    countHeap();
     progress.start();
     fairShares.start(stream.getContext().broker().counters().getFairShareMeter());
     session.update();
@@ -291,6 +313,7 @@ public final class ClientConnection {
     if (session != null) {
       session.close();
     }
+    countHeap();
   }
 
   private void subscribe(Subscribe subscribe) {
@@ -299,6 +322,10 @@ public final class ClientConnection {
         "subscriptions",
         subscriptions.size() + deferredSubscriptions.getCount(),
         Limits.MAX_SUBSCRIPTIONS);
+    long heapBytes = SUBSCRIPTION_HEAP_BYTES + TAG_HEAP_BYTES * subscribe.tags().size();
+    heapBytesBySubscriptionId.put(subscribe.subscriptionId(), Long.valueOf(heapBytes));
+    subscriptionHeapBytes += heapBytes;
+    countHeap();
     ServedStream stream = streams.apply(subscribe.streamId()).orElse(null);
     if (stream == null) {
       deferredSubscriptions.addRequest(subscribe.subscriptionId(), subscribe);
@@ -321,6 +348,15 @@ public final class ClientConnection {
     if (subscription != null) {
       subscription.close();
     }
+    Long heapBytes = heapBytesBySubscriptionId.remove(subscriptionId);
+    subscriptionHeapBytes -= heapBytes == null ? 0 : heapBytes;
+    countHeap();
+  }
+
+  private void countHeap() {
+    heapAccount.setHeldBytes(
+        SESSION_HEAP_BYTES * (sessions.size() + deferredSessions.getCount())
+            + subscriptionHeapBytes);
   }
 
   /**

@@ -4,6 +4,7 @@ import io.orderbus.protocol.message.ClientCommands.ChargeQuotas;
 import io.orderbus.protocol.message.ClientCommands.ListClients;
 import io.orderbus.protocol.metadata.ClientQuota;
 import io.orderbus.protocol.statistics.ClientStatistics;
+import io.orderbus.transport.ClientMemoryBudget;
 import io.orderbus.transport.Connection;
 import io.orderbus.transport.EventLoop;
 import java.util.Collection;
@@ -22,12 +23,16 @@ import java.util.function.LongSupplier;
 public final class ClientRegistry {
   private static final long RATE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** The estimated heap of all sessions and subscriptions: a quarter of the default heap. */
+  private static final long MAX_SESSION_HEAP_BYTES = 1L << 30;
+
   private record RankedClient(long rank, ConnectedClient client) {}
 
   private final EventLoop eventLoop;
   private final LongSupplier clusterTimeMicros;
   private final QuotaAccounts accounts;
   private final NavigableMap<ClientKey, ConnectedClient> clients = new TreeMap<>(ClientKey.ORDER);
+  private final ClientMemoryBudget sessionHeap = new ClientMemoryBudget(MAX_SESSION_HEAP_BYTES);
   private long rateSampleNanos;
 
   /** {@code broadcaster} sends a command to all other brokers. */
@@ -52,7 +57,7 @@ public final class ClientRegistry {
             new ClientKey(connection.getPeer().nodeId(), connection.getPeerHost()),
             key -> new ConnectedClient(key, accounts.findAccount(key.name())));
     ClientConnection added =
-        new ClientConnection(connection, client, eventLoop, streams, mayDeliver);
+        new ClientConnection(connection, client, eventLoop, streams, mayDeliver, sessionHeap);
     client.getConnections().add(added);
     return added;
   }
@@ -68,7 +73,8 @@ public final class ClientRegistry {
   }
 
   public void putQuota(ClientQuota quota) {
-    announceAccount(accounts.putQuota(quota));
+    announceAccount(
+        accounts.putQuota(quota, /* hasClients= */ !getClients(quota.clientName()).isEmpty()));
   }
 
   public void applyRemoteCharges(ChargeQuotas report) {

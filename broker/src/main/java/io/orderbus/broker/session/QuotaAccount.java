@@ -30,8 +30,12 @@ final class QuotaAccount {
     return replays;
   }
 
-  void setQuota(ClientQuota newQuota) {
+  /** {@code hasClients} tells whether writes can have been accepted under the previous quota. */
+  void setQuota(ClientQuota newQuota, boolean hasClients) {
     quota = newQuota;
+    if (hasClients && appends.isAboveRate(quota.appendBytesPerSecond())) {
+      appends.recordReduction();
+    }
     appends.setRate(quota.appendBytesPerSecond());
     replays.setRate(quota.replayBytesPerSecond());
   }

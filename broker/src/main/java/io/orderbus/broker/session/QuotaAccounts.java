@@ -44,11 +44,11 @@ final class QuotaAccounts {
     return accountsByName.get(clientName);
   }
 
-  QuotaAccount putQuota(ClientQuota quota) {
+  QuotaAccount putQuota(ClientQuota quota, boolean hasClients) {
     QuotaAccount account =
         accountsByName.computeIfAbsent(
             quota.clientName(), _ -> new QuotaAccount(eventLoop, quota, this::activateAccount));
-    account.setQuota(quota);
+    account.setQuota(quota, hasClients);
     return account;
   }
 

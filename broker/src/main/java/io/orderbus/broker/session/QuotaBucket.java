@@ -5,6 +5,7 @@ import io.orderbus.transport.EventLoop;
 import io.orderbus.transport.TokenBucket;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,8 @@ final class QuotaBucket {
    */
   private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final EventLoop eventLoop;
   private final Runnable onUse;
   private final Set<Runnable> waiters = new LinkedHashSet<>();
@@ -29,6 +32,7 @@ final class QuotaBucket {
   private @Nullable TokenBucket tokens;
 
   private long unreportedBytes;
+  private OptionalLong reductionNanos = OptionalLong.empty();
 
   /** {@code onUse} runs for each charge and each new waiter. */
   QuotaBucket(EventLoop eventLoop, Runnable onUse) {
@@ -46,8 +50,35 @@ final class QuotaBucket {
     } else if (tokens == null) {
       tokens = new TokenBucket(bytesPerSecond, ClientQuota.BURST_NANOS, eventLoop.getTimeNanos());
     } else {
+      // A debt from a higher rate takes no longer to pay than it would have.
+      long debtBytes = Math.max(0, -getBalanceBytes());
+      double remainingFraction = Math.min(1, (double) bytesPerSecond / countBytes(SECOND_NANOS));
+      tokens.chargeBytes(-(long) (debtBytes * (1 - remainingFraction)), eventLoop.getTimeNanos());
       tokens.setRate(bytesPerSecond, eventLoop.getTimeNanos());
     }
+  }
+
+  /**
+   * Returns whether {@code bytesPerSecond} is a limit, and this bucket has none or a higher one.
+   */
+  boolean isAboveRate(long bytesPerSecond) {
+    return bytesPerSecond != ClientQuota.NONE
+        && (tokens == null || countBytes(SECOND_NANOS) > bytesPerSecond);
+  }
+
+  /** Records that the rate is set or lowered now, while clients are connected. */
+  void recordReduction() {
+    reductionNanos = OptionalLong.of(eventLoop.getTimeNanos());
+  }
+
+  boolean wasReducedWithin(long durationNanos) {
+    return reductionNanos.isPresent()
+        && eventLoop.getTimeNanos() - reductionNanos.getAsLong() < durationNanos;
+  }
+
+  /** Returns what the rate earns in {@code durationNanos}, or 0 without a limit. */
+  long countBytes(long durationNanos) {
+    return tokens == null ? 0 : tokens.countBytes(durationNanos);
   }
 
   /** Returns 0 without a limit. */
@@ -91,6 +122,10 @@ final class QuotaBucket {
   void addWaiter(Runnable waiter) {
     waiters.add(waiter);
     onUse.run();
+  }
+
+  boolean hasWaiters() {
+    return !waiters.isEmpty();
   }
 
   void removeWaiter(Runnable waiter) {

@@ -18,6 +18,7 @@ import io.orderbus.protocol.message.ClientMessage.SubscriptionStatus;
 import io.orderbus.protocol.message.ClientMessage.SubscriptionUnreadable;
 import io.orderbus.protocol.statistics.StreamStatistics.Lag;
 import io.orderbus.transport.Connection;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
@@ -52,6 +53,13 @@ final class Subscription implements LogCursor.Visitor {
   private boolean isHandlingCommit;
   private boolean isBlocked;
   private boolean waitsForQuota;
+  private boolean hasReportedQuotaWait;
+  private int waitingEntryBytes;
+  private boolean isNextEntryPaid;
+
+  /** Unlike {@code hasRead}, it is also set while the first entry waits for the quota. */
+  private boolean hasFoundEntry;
+
   private boolean hasRead;
   private boolean hasReachedEnd;
 
@@ -134,8 +142,8 @@ final class Subscription implements LogCursor.Visitor {
   }
 
   /**
-   * Tells the reader of omitted entries, of a changed availability, and of an end offset that it
-   * has not reached. A subscription starts as unavailable.
+   * Tells the reader of omitted entries, of a changed availability or wait for the quota, and of an
+   * end offset that it has not reached. A subscription starts as unavailable.
    */
   void updateStatus() {
     if (canSend()) {
@@ -144,12 +152,20 @@ final class Subscription implements LogCursor.Visitor {
     SubscriptionState newState = computeState();
     // A spread subscription that only waits for its turn is not behind.
     boolean isBehind = state == SubscriptionState.AVAILABLE && reportedEndOffset < seenCommitOffset;
-    if (state != newState || (isBehind && connection.isWritable())) {
+    if (state != newState
+        || hasReportedQuotaWait != waitsForQuota
+        || (isBehind && connection.isWritable())) {
+      hasReportedQuotaWait = waitsForQuota;
       state = newState;
       reportedEndOffset = log.getCommitOffset();
       connection.send(
           new SubscriptionStatus(
-              subscriptionId, state, reportedEndOffset, log.getCommitIndex() + 1, crowded));
+              subscriptionId,
+              state,
+              reportedEndOffset,
+              log.getCommitIndex() + 1,
+              crowded,
+              waitsForQuota));
     }
     if (log.isCommitted(cursor.getPosition())
         || filter.hasProgress()
@@ -198,7 +214,7 @@ final class Subscription implements LogCursor.Visitor {
       return SubscriptionState.AVAILABLE;
     }
     // A reader must not return to this broker before it has read something.
-    if (!hasRead) {
+    if (!hasFoundEntry) {
       // A subscription that has waited through a partition was not cold at its start.
       return reader.isCold(start.offset())
           ? SubscriptionState.FETCHING
@@ -212,7 +228,7 @@ final class Subscription implements LogCursor.Visitor {
   /** The cursor starts a fetch only in a background step, and only with credit. */
   private boolean needsFirstFetch() {
     LogPosition position = cursor.getPosition();
-    return !hasRead
+    return !hasFoundEntry
         && creditBytes > 0
         && log.isCommitted(position)
         && log.findEntry(position) == null;
@@ -227,6 +243,31 @@ final class Subscription implements LogCursor.Visitor {
     }
     isBlocked = !hasConnectionCapacity();
     return !isBlocked;
+  }
+
+  /** Charges a replay, unless it must wait. A new subscription waits behind the earlier ones. */
+  @Override
+  public boolean admitEntry(Entry entry) {
+    boolean isFirstEntry = !hasFoundEntry;
+    hasFoundEntry = true;
+    QuotaAccount account = client.findAccount();
+    if (isNextEntryPaid
+        || account == null
+        || !account.getReplays().hasLimit()
+        || !isReplay(entry)) {
+      isNextEntryPaid = false;
+      return true;
+    }
+    QuotaBucket bucket = account.getReplays();
+    if (bucket.hasLessThan(0) || (isFirstEntry && bucket.hasWaiters())) {
+      waitsForQuota = true;
+      waitingEntryBytes = entry.getLength();
+      bucket.addWaiter(quotaWaiter);
+      stream.getContext().timer().requestTick();
+      return false;
+    }
+    bucket.chargeLocalBytes(entry.getLength());
+    return true;
   }
 
   @Override
@@ -247,10 +288,6 @@ final class Subscription implements LogCursor.Visitor {
     hasRead = true;
     lastTimestampMicros = entry.getTimestampMicros();
     fetchDeadlineNanos = clock.getTimeNanos() + FETCH_TIMEOUT_NANOS;
-    QuotaAccount account = client.findAccount();
-    if (account != null && account.getReplays().hasLimit()) {
-      chargeReplay(account.getReplays(), entry);
-    }
     filter.handleEntry(entry);
     // The end of a catch-up is reported at once. At the tail, that would be a message per entry.
     if (!hasReachedEnd && entry.getIndex() == log.getCommitIndex()) {
@@ -260,18 +297,18 @@ final class Subscription implements LogCursor.Visitor {
     return canSend();
   }
 
-  private void chargeReplay(QuotaBucket bucket, Entry entry) {
+  /** Returns whether {@code entry} is old, and lies between the reader's start and the end. */
+  private boolean isReplay(Entry entry) {
     long nowMicros = stream.getContext().broker().controllers().getClock().getTimeMicros();
-    if (nowMicros - entry.getTimestampMicros() > REPLAY_AGE_MICROS) {
-      bucket.chargeLocalBytes(entry.getLength());
-      if (bucket.hasLessThan(0)) {
-        waitsForQuota = true;
-        bucket.addWaiter(quotaWaiter);
-      }
-    }
+    return nowMicros - entry.getTimestampMicros() > REPLAY_AGE_MICROS
+        && entry.getEndOffset() > request.fromOffset()
+        && entry.getBaseOffset() < log.getCommitOffset();
   }
 
+  /** Pays at once, so that the next waiter sees the debt although the entry needs a fetch. */
   private void resumeAfterQuotaWait() {
+    Objects.requireNonNull(client.findAccount()).getReplays().chargeLocalBytes(waitingEntryBytes);
+    isNextEntryPaid = true;
     waitsForQuota = false;
     fetchDeadlineNanos = clock.getTimeNanos() + FETCH_TIMEOUT_NANOS;
     deliver();

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.orderbus.protocol.message.Message;
+import io.orderbus.protocol.metadata.Role;
+import io.orderbus.transport.ClientMemoryBudget;
 import io.orderbus.transport.Connection;
 import io.orderbus.transport.EventLoop;
 import io.orderbus.transport.Identity;
@@ -41,7 +43,8 @@ class ClientConnectionTest {
             _ -> {
               throw new UnsupportedOperationException();
             },
-            /* mayDeliver= */ () -> true);
+            /* mayDeliver= */ () -> true,
+            new ClientMemoryBudget(Long.MAX_VALUE));
     client.sendAck(
         /* streamId= */ 1,
         /* producerEpoch= */ 1,
@@ -55,7 +58,7 @@ class ClientConnectionTest {
   private static final class ClosedConnection implements Connection {
     @Override
     public Identity getPeer() {
-      throw new UnsupportedOperationException();
+      return new Identity("", Role.CLIENT, "");
     }
 
     @Override

@@ -307,8 +307,12 @@ public final class ConsumeCommand implements Callable<Integer> {
       if (remainingCount > 0) {
         removeFinished(readers, unfinished);
       }
-      monitor.handlePoll(
-          polledCount, slowest.getState(), slowest.getNextOffset(), System.nanoTime());
+      if (slowest.isWaitingForQuota()) {
+        monitor.handleQuotaWait(slowest.getNextOffset(), System.nanoTime());
+      } else {
+        monitor.handlePoll(
+            polledCount, slowest.getState(), slowest.getNextOffset(), System.nanoTime());
+      }
     }
   }
 

@@ -48,6 +48,15 @@ final class ReaderMonitor {
     this.connectedNanos = nowNanos;
   }
 
+  /** Records that a broker serves the reader, and holds back a record for its replay quota. */
+  void handleQuotaWait(long nextOffset, long nowNanos) {
+    previousOffset = nextOffset;
+    deliveryNanos = nowNanos;
+    connectedNanos = nowNanos;
+    idleEndOffset = -1;
+    reportReconnection(nextOffset);
+  }
+
   /**
    * Handles the result of one poll.
    *
@@ -63,9 +72,8 @@ final class ReaderMonitor {
     deliveryNanos = polledCount > 0 ? nowNanos : deliveryNanos;
     idleEndOffset = polledCount > 0 ? -1 : idleEndOffset;
     connectedNanos = polledCount > 0 || isConnected ? nowNanos : connectedNanos;
-    if (isConnected && isDisconnectReported) {
-      isDisconnectReported = false;
-      errors.println("orderbus: reconnected at offset " + nextOffset);
+    if (isConnected) {
+      reportReconnection(nextOffset);
     } else if (!isDisconnectReported && hasElapsed(REPORT_DELAY, nowNanos - connectedNanos)) {
       isDisconnectReported = true;
       errors.println("orderbus: disconnected at offset %d; retrying".formatted(nextOffset));
@@ -90,6 +98,13 @@ final class ReaderMonitor {
       throw new CommandException(
           ExitCode.IDLE,
           "the stream is idle at offset %d: --idle-timeout has passed".formatted(nextOffset));
+    }
+  }
+
+  private void reportReconnection(long nextOffset) {
+    if (isDisconnectReported) {
+      isDisconnectReported = false;
+      errors.println("orderbus: reconnected at offset " + nextOffset);
     }
   }
 

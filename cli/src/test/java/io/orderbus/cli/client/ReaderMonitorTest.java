@@ -91,6 +91,18 @@ class ReaderMonitorTest {
   }
 
   @Test
+  void countsBothTimeoutsFromTheEndOfAWaitForTheQuota() {
+    ReaderMonitor monitor = createMonitor(TIMEOUT, TIMEOUT);
+    pollNothing(monitor, State.BEHIND, 1);
+
+    monitor.handleQuotaWait(7, Duration.ofSeconds(60).toNanos());
+
+    pollNothing(monitor, State.BEHIND, 61);
+    assertThat(errors.toString()).isEmpty();
+    assertExit(monitor, State.BEHIND, 66, ExitCode.UNAVAILABLE);
+  }
+
+  @Test
   void countsTheDisconnectTimeoutFromTheLastConnection() {
     ReaderMonitor monitor = createMonitor(null, TIMEOUT);
     pollNothing(monitor, State.CAUGHT_UP, 100);

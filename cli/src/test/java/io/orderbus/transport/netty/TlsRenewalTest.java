@@ -4,6 +4,7 @@ import static io.orderbus.transport.netty.SequenceHandler.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.ssl.SslProvider;
 import io.orderbus.cli.security.TestDeployment;
 import io.orderbus.protocol.Address;
@@ -14,12 +15,16 @@ import io.orderbus.transport.Network;
 import io.orderbus.transport.tls.CredentialStore;
 import io.orderbus.transport.tls.Credentials;
 import io.orderbus.transport.tls.PemFiles;
+import java.io.DataOutputStream;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.atomic.AtomicReference;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -221,6 +226,47 @@ class TlsRenewalTest {
   })
   void parsesJdkLimit(String property, long expectedBytes) {
     assertThat(TlsKeyLimits.parseJdkLimit(property)).isEqualTo(expectedBytes);
+  }
+
+  @Test
+  void closesConnectionThatRequestsKeyUpdatesAndReadsNothing() throws Exception {
+    RecordingHandler acceptor = new RecordingHandler();
+    NettyRuntime runtime =
+        register(
+            NettyRuntime.start(
+                "test", NettyRuntime.Options.DEFAULT.withSmallBuffers(), acceptor.events::add));
+    CredentialStore store =
+        register(CredentialStore.open(deployment.getCredentials("broker-a"), SslProvider.JDK));
+    Address address = TestRuntime.findFreeAddress();
+    Network network = runtime.createNetwork(store, NO_LIMITS, TestRuntime.LONG_TIMEOUT.toNanos());
+    runtime.invokeAndWait(() -> network.listen(address, acceptor));
+    Credentials client = Credentials.load(deployment.getCredentials("admin"));
+    Socket plainSocket = register(new Socket());
+    plainSocket.setReceiveBufferSize(4096);
+    plainSocket.connect(new InetSocketAddress(address.host(), address.port()));
+    var socket =
+        (SSLSocket)
+            client
+                .createJdkContext()
+                .getSocketFactory()
+                .createSocket(plainSocket, address.host(), address.port(), true);
+    byte[] identity = ByteBufUtil.getBytes(WireFormat.IDENTITY_CODEC.encode(client.getIdentity()));
+    var output = new DataOutputStream(socket.getOutputStream());
+    output.write(socket.getInputStream().readNBytes(WireFormat.PREAMBLE_BYTES));
+    output.writeInt(WireFormat.FRAME_HEADER_BYTES + identity.length);
+    output.writeByte(WireFormat.HELLO);
+    output.write(identity);
+    acceptor.takeOpened();
+
+    try {
+      for (int count = 0; count < 100_000 && acceptor.events.isEmpty(); count++) {
+        socket.startHandshake(); // After the handshake, this requests a key update.
+      }
+    } catch (IOException _) {
+      // The acceptor has closed the socket.
+    }
+
+    assertThat(acceptor.takeClosed().timedOut()).isFalse();
   }
 
   private Address listen(SslProvider provider, TlsKeyLimits limits, ConnectionHandler handler)

@@ -75,6 +75,7 @@ final class ReaderHandle implements StreamReader {
   private volatile @Nullable Failure failure;
   private volatile boolean closed;
   private volatile boolean connected;
+  private volatile boolean waitingForQuota;
   private volatile long knownEndOffset;
 
   /** Stays 0 for a reader without events, which gets no control entries. */
@@ -274,6 +275,11 @@ final class ReaderHandle implements StreamReader {
   }
 
   @Override
+  public boolean isWaitingForQuota() {
+    return waitingForQuota && failure == null;
+  }
+
+  @Override
   public long getKnownEndOffset() {
     return knownEndOffset;
   }
@@ -356,6 +362,10 @@ final class ReaderHandle implements StreamReader {
 
   long getConsumedBytes() {
     return consumedBytes.get();
+  }
+
+  void setWaitingForQuota(boolean waitingForQuota) {
+    this.waitingForQuota = waitingForQuota;
   }
 
   void setConnected(boolean connected) {

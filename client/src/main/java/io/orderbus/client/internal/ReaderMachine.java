@@ -45,6 +45,7 @@ final class ReaderMachine
     boolean maySkipExpiredEvents;
 
     boolean denied;
+    boolean waitsForQuota;
 
     Subscription(int id, long creditBytes) {
       this.id = id;
@@ -141,6 +142,7 @@ final class ReaderMachine
     recordEvent();
     crowded |= status.crowded();
     SubscriptionState state = status.state();
+    getSubscription(broker).waitsForQuota = status.waitsForQuota();
     handle.raiseKnownEnd(status.endOffset(), options.hasProducerEvents() ? status.endIndex() : 0);
     if (state == SubscriptionState.PERMISSION_DENIED) {
       handleDenial(broker);
@@ -149,6 +151,7 @@ final class ReaderMachine
     } else {
       selector.setAvailable(broker, state == SubscriptionState.AVAILABLE);
     }
+    updateQuotaWait();
   }
 
   void handleExpired(BrokerLink broker, LogPosition retainedStart) {
@@ -273,6 +276,12 @@ final class ReaderMachine
   @Override
   public void handleSelectionChange() {
     handle.setConnected(selector.getSelected() != null);
+    updateQuotaWait();
+  }
+
+  private void updateQuotaWait() {
+    Subscription selected = subscriptions.get(selector.getSelected());
+    handle.setWaitingForQuota(selected != null && selected.waitsForQuota);
   }
 
   @Override

@@ -233,6 +233,7 @@ public sealed interface ClientMessage extends Message {
    * @param endIndex the index after the last such entry
    * @param crowded whether the broker had many readers of the stream when this one subscribed. It
    *     should then subscribe as spread, on one of its route's reader brokers.
+   * @param waitsForQuota whether the next entry waits for the client's replay quota
    */
   @TypeId(21)
   record SubscriptionStatus(
@@ -240,11 +241,18 @@ public sealed interface ClientMessage extends Message {
       SubscriptionState state,
       long endOffset,
       long endIndex,
-      @Since(4) boolean crowded)
+      @Since(4) boolean crowded,
+      @Since(6) boolean waitsForQuota)
       implements ClientMessage {
     public SubscriptionStatus(
         int subscriptionId, SubscriptionState state, long endOffset, long endIndex) {
-      this(subscriptionId, state, endOffset, endIndex, /* crowded= */ false);
+      this(
+          subscriptionId,
+          state,
+          endOffset,
+          endIndex,
+          /* crowded= */ false,
+          /* waitsForQuota= */ false);
     }
   }
 

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.orderbus.client.ClientAdmin;
 import io.orderbus.client.Quota;
+import io.orderbus.client.ReaderOptions;
+import io.orderbus.client.StreamReader;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.simulation.cluster.ClientHost;
 import io.orderbus.simulation.cluster.RecordingProducer;
@@ -18,6 +20,7 @@ import io.orderbus.simulation.history.StreamHistory;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -184,6 +187,96 @@ final class QuotaTest {
                     each -> each.getStream().getKnownEndOffset() - each.getNextOffset() < 20));
   }
 
+  /** The client has accepted about 3 MB, which the quota would allow in minutes. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failsNoWriteThatPrecedesALowerQuota(boolean hadQuota) {
+    long lowQuota = 20_000;
+    if (hadQuota) {
+      setAppendQuota(100 * QUOTA);
+    }
+    ClientHost client = startClient("a");
+    List<RecordingProducer> producers = startProducers(client, 75 * QUOTA);
+    cluster.runFor(ofMillis(500));
+    cluster.getNetworkFaults().addDelay(client::equals, _ -> true, () -> 100_000_000);
+    cluster.runFor(ofMillis(200));
+
+    setAppendQuota(lowQuota);
+    cluster.runFor(ofMillis(200));
+    producers.forEach(each -> OverloadCluster.setRate(each, 5 * lowQuota));
+
+    assertThat(measureRate(producers)).isCloseTo(lowQuota, withinPercentage(10));
+    assertAcceptedWritesCommitted(producers);
+  }
+
+  @Test
+  void limitsAClientThatOpensAReaderForEachPage() {
+    prepareReplay(/* recordCount= */ 10);
+    ClientHost host = startClient("a");
+    long endNanos = cluster.getTimeNanos() + ofSeconds(4).toNanos();
+    long nextOffset = 0;
+
+    while (cluster.getTimeNanos() < endNanos && nextOffset < 10) {
+      long pageOffset = nextOffset;
+      RecordingReader page = host.openReader(streams.getFirst(), pageOffset);
+      cluster.waitUntil("a page", ofSeconds(10), () -> page.getNextOffset() > pageOffset);
+      nextOffset = page.getNextOffset();
+      page.close();
+    }
+
+    // The burst is one record, and the next overdraws it. Each further one takes 2 s.
+    assertThat(nextOffset).isBetween(3L, 5L);
+    removeQuota();
+  }
+
+  @Test
+  void letsOneEntryOfManyReadersOverdrawTheQuotaAndDelaysNoTailReader() {
+    RecordingProducer producer = prepareReplay(/* recordCount= */ 4);
+    StreamHistory stream = streams.getFirst();
+    ClientHost host = startClient("a");
+    List<RecordingReader> replays =
+        IntStream.range(0, 10).mapToObj(_ -> host.openReader(stream, 0)).toList();
+    cluster.runFor(ofSeconds(1));
+    StreamReader tail =
+        waitFor(
+            host.getClient()
+                .openReaderAsync("orders-0", ReaderOptions.fromOffset(4).withProducerEvents()));
+    cluster.runFor(ofMillis(500));
+    producer.append(1, 100);
+    cluster.runFor(ofMillis(200));
+    tail.pollRecords((_, _, _) -> {}, Integer.MAX_VALUE);
+    assertThat(tail.getNextOffset()).isEqualTo(5);
+    tail.close();
+
+    cluster.runFor(ofMillis(3300));
+
+    assertThat(replays.stream().mapToLong(RecordingReader::getNextOffset).sum()).isBetween(3L, 4L);
+    removeQuota();
+  }
+
+  @Test
+  void tellsAReaderThatItWaitsForTheQuota() {
+    prepareReplay(/* recordCount= */ 4);
+    StreamReader reader = waitFor(startClient("a").getClient().openReaderAsync("orders-0", 0));
+    cluster.runFor(ofSeconds(1));
+    reader.pollRecords((_, _, _) -> {}, Integer.MAX_VALUE);
+
+    assertThat(reader.getState()).isEqualTo(StreamReader.State.BEHIND);
+    assertThat(reader.isWaitingForQuota()).isTrue();
+
+    cluster.getServers(Role.BROKER).forEach(broker -> broker.setPaused(true));
+    cluster.runFor(ofSeconds(2));
+    assertThat(reader.isWaitingForQuota()).isFalse();
+
+    cluster.getServers(Role.BROKER).forEach(broker -> broker.setPaused(false));
+    removeQuota();
+    cluster.runFor(ofSeconds(3));
+    reader.pollRecords((_, _, _) -> {}, Integer.MAX_VALUE);
+    assertThat(reader.getState()).isEqualTo(StreamReader.State.CAUGHT_UP);
+    assertThat(reader.isWaitingForQuota()).isFalse();
+    reader.close();
+  }
+
   @Test
   void keepsQuotasThroughPowerLossOfAllServers() {
     setAppendQuota(QUOTA);
@@ -220,6 +313,24 @@ final class QuotaTest {
         () -> producers.stream().allMatch(RecordingProducer::isOpen));
     producers.forEach(each -> OverloadCluster.setRate(each, bytesPerSecond / producers.size()));
     return producers;
+  }
+
+  /** Gives the first stream old entries, each of which takes 2 s under the new replay quota. */
+  private RecordingProducer prepareReplay(int recordCount) {
+    RecordingProducer producer =
+        cluster.startClient("a").openProducer(streams.getFirst(), "writer");
+    cluster.waitUntil("the producer opens", ofSeconds(5), producer::isOpen);
+    for (int count = 0; count < recordCount; count++) {
+      producer.append(1, 19_000);
+      cluster.runFor(ofMillis(100));
+    }
+    cluster.runFor(ofSeconds(11));
+    waitFor(admin.setQuotaAsync(NAME, OptionalLong.empty(), OptionalLong.of(10_000)));
+    return producer;
+  }
+
+  private void removeQuota() {
+    assertThat(waitFor(admin.removeQuotaAsync(NAME))).isTrue();
   }
 
   private void setAppendQuota(long bytesPerSecond) {

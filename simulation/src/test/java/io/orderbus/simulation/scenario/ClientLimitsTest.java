@@ -4,11 +4,15 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orderbus.protocol.Limits;
+import io.orderbus.protocol.message.ClientCommands;
 import io.orderbus.protocol.message.ClientMessage;
 import io.orderbus.protocol.message.ClientMessage.Subscribe;
 import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.ErrorCode;
+import io.orderbus.protocol.message.ReaderCaller;
+import io.orderbus.protocol.message.ReaderCommands;
 import io.orderbus.protocol.message.Result;
+import io.orderbus.protocol.message.RightsCommands;
 import io.orderbus.protocol.message.SessionStart;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.simulation.cluster.ClusterConfig;
@@ -82,6 +86,15 @@ final class ClientLimitsTest {
             new Command.SetRetention(version, 1, Long.MAX_VALUE),
             new Command.OpenProducer(
                 1, "gateway", 0, 1, Integer.MAX_VALUE, SessionStart.SINGLE_EPOCH),
+            new Command.LookupStream("orders", longName, /* allowsStale= */ true),
+            new Command.LookupStream("orders", "zone a", /* allowsStale= */ true),
+            Command.DescribeCluster.ofStream(longName),
+            new ClientCommands.ListQuotas(longName),
+            new ClientCommands.ListClients(longName, "", ""),
+            new ClientCommands.ListClients("broker", "", longName),
+            new ClientCommands.DisconnectClient("broker", "gateway", "10.0.0.1\nforged line"),
+            new RightsCommands.ConfirmRights(longName, 1),
+            new ReaderCommands.DeleteReader(1, "reader", 1, new ReaderCaller(longName, false, "")),
             new Command.MoveStream(version, 1, longName),
             new Command.SetPreferredZone(version, 1, longName))) {
       connection.callCommand(command, results::add);

@@ -68,6 +68,11 @@ final class FrameReader {
     return partial == null ? 0 : partial.readableBytes();
   }
 
+  /** Returns the size of the buffer for that frame. */
+  int getAllocatedBytes() {
+    return partial == null ? 0 : partial.capacity();
+  }
+
   void release() {
     if (partial != null) {
       partial.release();

@@ -9,6 +9,7 @@ import io.orderbus.protocol.codec.UnsupportedValueException;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.transport.AdaptiveTimeout;
+import io.orderbus.transport.ClientMemoryBudget;
 import io.orderbus.transport.Connection;
 import io.orderbus.transport.ConnectionHandler;
 import io.orderbus.transport.Identity;
@@ -46,6 +47,7 @@ final class NettyConnection implements Connection, NettySocket.Listener, TlsRene
   private final WireVersions wireVersions;
   private final Identity identity;
   private final RefusalLog refusalLog;
+  private final ClientMemoryBudget clientBuffers;
   private final ConnectionHandler handler;
   private final boolean outbound;
   private final FrameReader reader;
@@ -59,6 +61,10 @@ final class NettyConnection implements Connection, NettySocket.Listener, TlsRene
   private State state = State.OPENING;
   private @Nullable NettySocket socket;
   private @Nullable TlsRenewal tls;
+
+  /** Null unless the peer is a client. */
+  private ClientMemoryBudget.@Nullable Account bufferAccount;
+
   private String peerSerialNumber = "";
   private @Nullable Identity peer;
   private int wireVersion;
@@ -73,6 +79,7 @@ final class NettyConnection implements Connection, NettySocket.Listener, TlsRene
       WireVersions wireVersions,
       Identity identity,
       RefusalLog refusalLog,
+      ClientMemoryBudget clientBuffers,
       AdaptiveTimeout idleTimeout,
       ConnectionHandler handler,
       boolean outbound) {
@@ -80,6 +87,7 @@ final class NettyConnection implements Connection, NettySocket.Listener, TlsRene
     this.wireVersions = wireVersions;
     this.identity = identity;
     this.refusalLog = refusalLog;
+    this.clientBuffers = clientBuffers;
     this.handler = handler;
     this.outbound = outbound;
     this.reader =
@@ -87,7 +95,8 @@ final class NettyConnection implements Connection, NettySocket.Listener, TlsRene
             eventLoop.getAllocator(),
             offered -> wireVersion = wireVersions.negotiate(offered),
             this::handleFrame);
-    this.output = new SendQueue(eventLoop, this::reportWritable);
+    this.output =
+        new SendQueue(eventLoop, this::reportWritable, this::countBuffers, this::isMemoryShort);
     this.silence = new SilenceMeter(idleTimeout, identity);
     this.tickTimer = new KeepaliveTimer(eventLoop, SilenceMeter.TICK_NANOS, this::handleTick);
   }
@@ -135,6 +144,8 @@ final class NettyConnection implements Connection, NettySocket.Listener, TlsRene
               .formatted(message.getClass().getSimpleName(), identity.getMaxFrameBytes()));
     } else if (output.getQueuedBytes() > MAX_QUEUED_BYTES) {
       reset("the send queue exceeds %d bytes".formatted(MAX_QUEUED_BYTES), /* timedOut= */ false);
+    } else {
+      countBuffers();
     }
   }
 
@@ -145,7 +156,9 @@ final class NettyConnection implements Connection, NettySocket.Listener, TlsRene
 
   @Override
   public boolean isOverflowing() {
-    return state != State.OPEN || output.getQueuedBytes() > OVERFLOW_FACTOR * HIGH_WATERMARK_BYTES;
+    return state != State.OPEN
+        || output.getQueuedBytes() > OVERFLOW_FACTOR * HIGH_WATERMARK_BYTES
+        || (isMemoryShort() && !output.isWritable());
   }
 
   @Override
@@ -313,6 +326,7 @@ final class NettyConnection implements Connection, NettySocket.Listener, TlsRene
       } catch (MalformedDataException e) {
         closeOnViolation(describeError(e));
       }
+      countBuffers();
     }
   }
 
@@ -398,7 +412,26 @@ final class NettyConnection implements Connection, NettySocket.Listener, TlsRene
       return;
     }
     state = State.OPEN;
+    if (peerIdentity.role() == Role.CLIENT) {
+      bufferAccount = clientBuffers.openAccount(this, this::evictConnection);
+    }
     handler.handleOpen(this);
+  }
+
+  private void countBuffers() {
+    if (bufferAccount != null) {
+      bufferAccount.setHeldBytes((long) output.getQueuedBytes() + reader.getAllocatedBytes());
+    }
+  }
+
+  private boolean isMemoryShort() {
+    return bufferAccount != null && bufferAccount.isAboveFairShare();
+  }
+
+  private void evictConnection() {
+    String reason = "the buffers for clients are full, and this client holds the most";
+    refusalLog.logWarning("Closing " + this + ": " + reason);
+    reset(reason, /* timedOut= */ false);
   }
 
   private void handleTick() {
@@ -466,6 +499,9 @@ final class NettyConnection implements Connection, NettySocket.Listener, TlsRene
     boolean refusesTlsPeer = state == State.OPENING && tls != null && !outbound && !resets;
     state = State.ABORTED;
     tickTimer.cancel();
+    if (bufferAccount != null) {
+      bufferAccount.close();
+    }
     reader.release();
     output.release();
     if (refusesTlsPeer) {

@@ -10,6 +10,7 @@ import io.orderbus.protocol.Address;
 import io.orderbus.protocol.WireVersions;
 import io.orderbus.transport.AdaptiveTimeout;
 import io.orderbus.transport.Cancellable;
+import io.orderbus.transport.ClientMemoryBudget;
 import io.orderbus.transport.Connection;
 import io.orderbus.transport.ConnectionHandler;
 import io.orderbus.transport.Identity;
@@ -38,6 +39,7 @@ final class NettyNetwork implements Network {
   private final @Nullable CredentialStore credentials;
   private final TlsKeyLimits keyLimits;
   private final RefusalLog refusalLog;
+  private final ClientMemoryBudget clientBuffers;
   private final AdaptiveTimeout idleTimeout;
 
   NettyNetwork(
@@ -62,6 +64,7 @@ final class NettyNetwork implements Network {
     this.credentials = credentials;
     this.keyLimits = keyLimits;
     this.refusalLog = new RefusalLog(eventLoop);
+    this.clientBuffers = new ClientMemoryBudget(eventLoop.getSocketLimits().clientBufferBytes());
     this.idleTimeout = new AdaptiveTimeout(idleTimeoutNanos, eventLoop::getTimeNanos);
     WireFormat.warmUp(identity);
   }
@@ -122,7 +125,14 @@ final class NettyNetwork implements Network {
 
   private NettyConnection createConnection(ConnectionHandler handler, boolean outbound) {
     return new NettyConnection(
-        eventLoop, wireVersions, identity, refusalLog, idleTimeout, handler, outbound);
+        eventLoop,
+        wireVersions,
+        identity,
+        refusalLog,
+        clientBuffers,
+        idleTimeout,
+        handler,
+        outbound);
   }
 
   private void connectSocket(NettyConnection connection, InetSocketAddress address) {

@@ -3,6 +3,7 @@ package io.orderbus.transport.netty;
 import io.orderbus.protocol.codec.Codec;
 import io.orderbus.protocol.message.EntryMessage;
 import io.orderbus.protocol.message.Message;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -14,9 +15,14 @@ final class SendQueue {
   /** About one TCP super-packet. This much is written at once, while it is in the CPU cache. */
   private static final int FULL_WRITE_BYTES = 60 << 10;
 
+  /** Replaces the high watermark while the server is short of memory for this peer. */
+  private static final int REDUCED_WATERMARK_BYTES = 64 << 10;
+
   private final NettyEventLoop eventLoop;
   private final FrameWriter writer;
   private final Runnable onWritable;
+  private final Runnable onWriteEnd;
+  private final BooleanSupplier isMemoryShort;
   private final Runnable flushTask = this::flush;
   private @Nullable NettySocket socket;
   private boolean flushRequested;
@@ -37,9 +43,16 @@ final class SendQueue {
   private long iterationBytes;
 
   /**
-   * @param onWritable runs when {@link #isWritable} is true again after a message made it false
+   * @param onWritable runs when {@link #isWritable} is true again after it was false
+   * @param onWriteEnd runs when {@link #getQueuedBytes} has decreased
    */
-  SendQueue(NettyEventLoop eventLoop, Runnable onWritable) {
+  SendQueue(
+      NettyEventLoop eventLoop,
+      Runnable onWritable,
+      Runnable onWriteEnd,
+      BooleanSupplier isMemoryShort) {
+    this.onWriteEnd = onWriteEnd;
+    this.isMemoryShort = isMemoryShort;
     this.eventLoop = eventLoop;
     this.writer = new FrameWriter(eventLoop.getAllocator());
     this.onWritable = onWritable;
@@ -54,8 +67,13 @@ final class SendQueue {
   }
 
   boolean isWritable() {
-    return Math.max(inFlightBytes, iterationBytes) + writer.getQueuedBytes()
-        <= eventLoop.getSocketLimits().highWatermarkBytes();
+    long byteCount = Math.max(inFlightBytes, iterationBytes) + writer.getQueuedBytes();
+    if (byteCount > REDUCED_WATERMARK_BYTES && isMemoryShort.getAsBoolean()) {
+      // Another connection can have lowered the watermark, without a message on this one.
+      writableEventPending = true;
+      return false;
+    }
+    return byteCount <= eventLoop.getSocketLimits().highWatermarkBytes();
   }
 
   /** Adds nothing and returns false if the frame would exceed {@code maxFrameBytes}. */
@@ -67,7 +85,9 @@ final class SendQueue {
     if (writer.getQueuedBytes() >= FULL_WRITE_BYTES) {
       writeFrames();
     }
-    writableEventPending |= !isWritable();
+    if (!isWritable()) {
+      writableEventPending = true;
+    }
     requestFlush();
     return true;
   }
@@ -157,6 +177,7 @@ final class SendQueue {
       sessionEnding = false;
     }
     inFlightBytes -= byteCount;
+    onWriteEnd.run();
     if (hasOutput()) {
       requestFlush();
     }
