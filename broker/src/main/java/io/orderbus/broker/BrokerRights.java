@@ -44,6 +44,7 @@ final class BrokerRights {
   private final long peerTimeoutNanos;
   private final boolean unrestricted;
   private final Runnable onServiceChange;
+  private final Runnable onLeaseLoss;
   private final RightsLease lease;
   private final ForwardingBrokers forwarders;
   private AccessPolicy filePolicy;
@@ -56,14 +57,17 @@ final class BrokerRights {
 
   /**
    * Runs {@code onChange} after each change of the policy, and {@code onServiceChange} when {@link
-   * #mayServe} may have changed.
+   * #mayServe} may have changed. Runs {@code onLeaseLoss} after each failed renewal of an expired
+   * lease.
    */
   BrokerRights(
       BrokerContext broker,
       PeerPool peers,
       AccessPolicy filePolicy,
       Runnable onChange,
-      Runnable onServiceChange) {
+      Runnable onServiceChange,
+      Runnable onLeaseLoss) {
+    this.onLeaseLoss = onLeaseLoss;
     this.onServiceChange = onServiceChange;
     this.broker = broker;
     this.peers = peers;
@@ -340,6 +344,11 @@ final class BrokerRights {
         LOG.warn("Serving no client: {}", createUnknownRightsFailure().message());
       }
       onServiceChange.run();
+    }
+
+    @Override
+    public void handleLeaseLoss() {
+      onLeaseLoss.run();
     }
   }
 }

@@ -85,7 +85,8 @@ final class InboundConnections implements ConnectionHandler {
             streams.getPeers(),
             policy,
             this::handleRightsChange,
-            this::handleServiceChange);
+            this::handleServiceChange,
+            this::handleLeaseLoss);
     this.servesSessions = rights.mayServe();
     this.authorizer = new ClientAuthorizer(eventLoop, metadata, rights);
     long timeoutNanos = broker.config().failureTimeout().toNanos();
@@ -193,18 +194,23 @@ final class InboundConnections implements ConnectionHandler {
                             request -> authorizer.authorizeMessage(connection, request))));
   }
 
-  /** Without a lease, the sessions and subscriptions move to other brokers, or wait here. */
+  /** Sessions and subscriptions outlast an expiry of the lease, and are checked again after it. */
   private void handleServiceChange() {
     if (servesSessions == rights.mayServe()) {
       return;
     }
     servesSessions = rights.mayServe();
     if (servesSessions) {
+      handleRightsChange();
       resumeDeferredRequests(metadata.createUpdate(/* baseVersion= */ 0));
-    } else {
-      String reason = rights.createUnknownRightsFailure().message();
-      clients.values().forEach(client -> client.disconnectIfInUse(reason));
+      clients.values().forEach(ClientConnection::handleWritable);
     }
+  }
+
+  /** Makes the sessions and subscriptions move to other brokers, or wait here. */
+  private void handleLeaseLoss() {
+    String reason = rights.createUnknownRightsFailure().message();
+    clients.values().forEach(client -> client.disconnectIfInUse(reason));
   }
 
   /** A session or subscription is deferred while this finds no stream. */
@@ -271,6 +277,9 @@ final class InboundConnections implements ConnectionHandler {
       }
       client.recordRequest();
       requests.handleRequest(connection, request);
+    } else if (!servesSessions
+        && (message instanceof Append || message instanceof ProducerHeartbeat)) {
+      client.disconnectIfInUse(rights.createUnknownRightsFailure().message());
     } else {
       client.handleMessage(message);
     }

@@ -34,6 +34,9 @@ final class RightsLease {
 
     /** {@link #isHeld} has changed. A late renewal follows an expiry. */
     void handleLeaseChange();
+
+    /** A read that started after the expiry has failed, so the cause is no mere stall. */
+    void handleLeaseLoss();
   }
 
   private static final long LEASE_NANOS = RightsTable.LEASE.toNanos();
@@ -197,6 +200,9 @@ final class RightsLease {
       if (!ended) {
         ended = true;
         timers.forEach(Cancellable::cancel);
+        if (!succeeded && startNanos - endNanos >= 0) {
+          listener.handleLeaseLoss();
+        }
         callback.accept(succeeded);
       }
     }

@@ -13,6 +13,7 @@ import io.orderbus.client.RightsAdmin;
 import io.orderbus.client.RightsAdmin.Confirmation;
 import io.orderbus.client.StreamReader;
 import io.orderbus.protocol.WireVersions;
+import io.orderbus.protocol.message.ClientMessage;
 import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.ControllerMessage.Heartbeat;
 import io.orderbus.protocol.message.Message;
@@ -25,6 +26,8 @@ import io.orderbus.simulation.cluster.SimulatedCluster;
 import io.orderbus.simulation.random.ControllerRollback;
 import io.orderbus.simulation.scenario.RawConnection;
 import io.orderbus.transport.Identity;
+import io.orderbus.transport.Link;
+import io.orderbus.transport.simulated.SimulatedEventLoop;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -80,6 +83,19 @@ final class RightsLeaseTest {
               assertThat(reader.pollRecords((_, _, _) -> {}, 1)).isZero();
             })
         .hasMessageContaining("cannot confirm the clients' rights");
+  }
+
+  @Test
+  void subscriptionOutlastsAStallOfAllServers() {
+    List<Class<?>> messageTypes = startSubscription(rights.findFollower());
+
+    cluster.getServers().forEach(server -> server.getEventLoop().setPaused(true));
+    cluster.runFor(ofSeconds(3));
+    cluster.getServers().forEach(server -> server.getEventLoop().setPaused(false));
+    appendRecord(rights.openProducer(rights.startClient("gateway")));
+    cluster.runFor(ofSeconds(3));
+
+    assertThat(messageTypes).contains(ClientMessage.Deliver.class);
   }
 
   @Test
@@ -236,6 +252,32 @@ final class RightsLeaseTest {
     assertThat(rights.getRights().revoked()).isEqualTo(certificates);
     assertThat(cluster.getMetadata().getRights().revocations()).hasSize(1);
     assertThat(cluster.getMetadata().getRights().grants().clients()).hasSize(1);
+  }
+
+  /** Returns a live list of what arrives. Unlike a reader, it never subscribes again. */
+  private List<Class<?>> startSubscription(ServerHost broker) {
+    int streamId = cluster.getMetadata().findStream(STREAM).orElseThrow().streamId();
+    var identity = new Identity(cluster.getClusterId(), Role.CLIENT, "gateway");
+    ClientHost host = rights.startClient("gateway");
+    var loop =
+        new SimulatedEventLoop(
+            cluster.getSimulator(),
+            error -> cluster.getViolations().report("the reader failed", error));
+    List<Class<?>> messageTypes = new ArrayList<>();
+    var link =
+        new Link(
+            loop,
+            cluster
+                .getNetwork()
+                .createNetwork(host.getName(), loop, identity, RightsCluster.TIMEOUT),
+            broker.getAddress(),
+            message -> messageTypes.add(message.getClass()));
+    cluster.waitUntil("a connection", ofSeconds(1), link::isConnected);
+    link.send(new ClientMessage.Subscribe(1, streamId, 0, 0));
+    link.send(new ClientMessage.GrantCredit(1, 1 << 20));
+    cluster.runFor(ofSeconds(1));
+
+    return messageTypes;
   }
 
   private ClientHost startClientOf(String name, ServerHost broker) {
