@@ -12,4 +12,6 @@ librdkafka takes that as a success, and counts up from the base (`rd_kafka_msgq_
 
 **Cost.** One command in schema version 6, and an open and a search for each repeated batch. An endpoint of 0.6.0 cannot answer a repeat while its brokers are older.
 
-**Test.** `KafkaProduceIT.duplicateGetsItsOffsetAfterManyOpensInALaterEpoch`.
+**A bug in the first fix.** A model repeated a batch after a restart, and each owner in turn exited. `OffsetSearch` had released the fetched entry before the comparison read it, which cached entries hid. It now retains the entry for its callback.
+
+**Tests.** `KafkaProduceIT.duplicateGetsItsOffsetAfterManyOpensInALaterEpoch` and `duplicateGetsItsOffsetAfterARestartOfTheBrokers`.

@@ -79,6 +79,23 @@ class KafkaProduceIT {
     assertThat(client.getEndOffset("reopened")).isEqualTo(12);
   }
 
+  /** The new owner has to fetch the batch's entry from a target or the bucket. */
+  @Test
+  void duplicateGetsItsOffsetAfterARestartOfTheBrokers() throws Exception {
+    client.getAdmin().createStream("uncached");
+    try (var connection = new KafkaConnection(port)) {
+      assertThat(connection.sendBatch("uncached", 0, 0, "a", "b")).isEqualTo("NONE 0");
+      assertThat(connection.sendBatch("uncached", 0, 2, "c")).isEqualTo("NONE 2");
+      await()
+          .atMost(KafkaEndpoint.TIMEOUT)
+          .until(() -> client.getAdmin().describeStream("uncached").offloadedOffset() == 3);
+      cluster.killNodes("broker-a", "broker-b", "broker-c");
+      cluster.restartStoppedNodes();
+
+      assertThat(connection.sendBatch("uncached", 0, 0, "a", "b")).isEqualTo("NONE 0");
+    }
+  }
+
   /** {@code OUT_OF_ORDER_SEQUENCE_NUMBER} would make librdkafka renumber unanswered batches. */
   @Test
   void gapIsRetriedUntilTheClientHasNoEarlierBatch() throws IOException {

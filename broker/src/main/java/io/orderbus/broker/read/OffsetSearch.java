@@ -1,5 +1,6 @@
 package io.orderbus.broker.read;
 
+import io.netty.buffer.ByteBuf;
 import io.orderbus.protocol.InvariantViolationError;
 import io.orderbus.protocol.log.BatchReader;
 import io.orderbus.protocol.log.Entry;
@@ -159,8 +160,14 @@ public final class OffsetSearch implements Cancellable {
       }
       if (batch.getLastSequence() >= sequence) {
         long writeOffset = offset + (sequence - batch.getBaseSequence());
-        cursor.cancel();
-        callback.handleBatch(writeOffset, batch);
+        // The cancellation releases an entry that was fetched, and the callback reads it.
+        ByteBuf body = entry.getBody().retain();
+        try {
+          cursor.cancel();
+          callback.handleBatch(writeOffset, batch);
+        } finally {
+          body.release();
+        }
         return false;
       }
       lowOffset = Math.max(lowOffset, entry.getEndOffset());
