@@ -202,6 +202,7 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [A lost write was reported as rejected](lost-write-reported-as-rejected.md)
 - [Two histories had the same generation, and the same stream ids](generation-ids-repeat.md)
 - [Four suspects in the terms of two clusters](term-leads.md)
+- [A finalization did not wait for the targets](finalization-not-recorded.md)
 - [Relief returned a stream to a broker whose partition had just healed](relief-ignores-flapping.md)
 - [Rolls without offload grew the metadata past one frame](chains-outgrow-frame.md)
 - [Abandoned cold queries blocked all outcome queries](cold-queries-block-hot.md)

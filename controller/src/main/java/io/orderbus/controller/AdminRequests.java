@@ -254,8 +254,11 @@ final class AdminRequests {
 
   private void completeIfDecided(Request request) {
     int featureLevel = state.getMetadata().getFeatureLevel();
-    if (request.featureLevel != 0 && request.featureLevel <= featureLevel) {
-      completeRequest(request, new Result.UpgradeFinalized(featureLevel));
+    if (request.success == null
+        && request.featureLevel != 0
+        && request.featureLevel <= featureLevel) {
+      request.success = new Result.UpgradeFinalized(featureLevel);
+      request.version = state.getMetadata().getVersion();
     }
     if (request.success == null
         && request.command instanceof OperatorCommand command
