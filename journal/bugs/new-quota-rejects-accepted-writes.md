@@ -16,4 +16,4 @@ An older debt shrinks with the rate. Only a broker to which the name is connecte
 
 ## A lead: quotas after `accept-older-metadata`
 
-By reading, and not run: a quota that is set afterwards applies, because the metadata version skips the lost ones. But a running client keeps a quota from the lost changes until it restarts or `quota set` is run, since the restored one has a lower version. That is open.
+A quota that is set afterwards applies, because the metadata version skips the lost ones. But a running client keeps a quota from the lost changes until it restarts or `quota set` is run, since the restored one has a lower version, or is never stated. That is open. `LostQuotaTest` shows both, and the second is expected to fail.
