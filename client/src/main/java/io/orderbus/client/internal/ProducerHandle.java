@@ -107,6 +107,10 @@ final class ProducerHandle implements Producer {
 
   @Override
   public Optional<ProducerPosition> tryResume() {
+    if (getState() == State.RECOVERING) {
+      // The application waits for the next epoch, which only a live application gets.
+      liveness.confirmLiveness();
+    }
     return gate.tryResume();
   }
 

@@ -452,7 +452,13 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
       pipeline.rejectQueuedWrites(RejectReason.EARLIER_WRITE_FAILED);
     }
     advanceClose();
-    if (phase == Phase.REOPENING && closeTimer == null) {
+    if (phase != Phase.REOPENING || closeTimer != null) {
+      return;
+    }
+    if (pipeline.isEmpty() && !liveness.isAlive(eventLoop.getTimeNanos())) {
+      // Readers take a new epoch as proof that the application runs.
+      phase = Phase.SUSPENDED;
+    } else {
       reopenPending = true;
       long startNanos = eventLoop.getTimeNanos();
       long nonce = eventLoop.getRandom().nextLong();
@@ -474,16 +480,17 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
           "reopened at lastSequence=%d, but ackedSequence=%d: %s"
               .formatted(info.lastSequence(), pipeline.getAckedSequence(), reporter));
     }
+    // After an outage, all producers send their backlogs at once, to servers that may be cold.
+    boolean followsOutage = epochEndCause == RejectReason.UNAVAILABLE;
+    if (followsOutage) {
+      rejectBacklogIfDue(writeTimeoutNanos * 7 / 8, RejectReason.UNAVAILABLE);
+    }
     // On a slow stream, the writes that waited for each new epoch would otherwise end it again.
     long latencyNanos =
         Math.min(eventLoop.getTimeNanos() - startNanos, admission.getLatencyNanos());
     if (latencyNanos > 0) {
       rejectBacklogIfDue(
-          2 * latencyNanos, sender.findSuspensionCause().orElse(RejectReason.OVERLOADED));
-    }
-    // After an outage, all producers send their backlogs at once, to servers that may be cold.
-    if (epochEndCause == RejectReason.UNAVAILABLE) {
-      rejectBacklogIfDue(writeTimeoutNanos * 7 / 8, RejectReason.UNAVAILABLE);
+          2 * latencyNanos, sender.findSuspensionCause().orElse(followsOutage ? RejectReason.UNAVAILABLE : RejectReason.OVERLOADED));
     }
     reopenPending = false;
     beginEpoch(toPosition(info));

@@ -1,5 +1,7 @@
 package io.orderbus.simulation.scenario;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import static io.orderbus.protocol.metadata.Role.STORAGE;
 import static io.orderbus.client.ProducerEvent.Type.CLOSED;
 import static io.orderbus.client.ProducerEvent.Type.FENCED;
 import static io.orderbus.client.ProducerEvent.Type.OPENED;
@@ -195,6 +197,51 @@ final class ProducerEventTest {
 
     watched.confirmLiveness();
     waitForEvents(OPENED, FENCED, OPENED, SESSION_TIMEOUT, OPENED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void hungApplicationReopensAfterAWriteTimeoutOnlyAtItsNextCall(boolean isContinuous) {
+    ProducerOptions options =
+        OPTIONS.withSessionTimeout(ofMillis(1600)).withApplicationHeartbeats();
+    RecordingProducer hung =
+        openProducer(gateway, isContinuous ? options.withContinuousSession() : options);
+    setTargetsPaused(true);
+    hung.append(1, RECORD_BYTES);
+    cluster.runFor(ofSeconds(3));
+    setTargetsPaused(false);
+    cluster.runFor(ofSeconds(6));
+
+    List<ProducerEvent> events = reader.getTrace().getEvents();
+    assertThat(getEventTypes().subList(3, events.size()))
+        .isEqualTo(isContinuous ? List.of(WRITE_TIMEOUT, SESSION_TIMEOUT) : List.of(WRITE_TIMEOUT));
+    assertThat(events.getLast().isSessionEnd()).isTrue();
+
+    cluster.waitUntil("a write", RESUME_LIMIT, hung.append(1, RECORD_BYTES)::isCommitted);
+  }
+
+  @Test
+  void applicationThatOnlyTriesToResumeGetsANewEpoch() {
+    RecordingProducer halting = openProducer(gateway, OPTIONS.withApplicationHeartbeats());
+    halting.getProducer().enableHalting();
+    setTargetsPaused(true);
+    halting.append(1, RECORD_BYTES);
+    cluster.runFor(ofSeconds(3));
+    setTargetsPaused(false);
+    cluster.runFor(ofSeconds(3));
+
+    var isResumed = new AtomicBoolean();
+    cluster.waitUntil(
+        "the position",
+        RESUME_LIMIT,
+        () -> {
+          halting.getProducer().tryResume().ifPresent(_ -> isResumed.set(true));
+          return isResumed.get();
+        });
+  }
+
+  private void setTargetsPaused(boolean isPaused) {
+    cluster.getServers(STORAGE).stream().limit(2).forEach(target -> target.setPaused(isPaused));
   }
 
   @Test
