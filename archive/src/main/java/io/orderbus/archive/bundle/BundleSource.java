@@ -119,42 +119,31 @@ public final class BundleSource {
     listBundlesAfter(new ArrayList<>(), onListed);
   }
 
-  /**
-   * A bundle that is deleted has no parts.
-   *
-   * @param onUnreadable gets the cause if the bundle is corrupt or archived, so that its parts are
-   *     unknown
-   */
-  void readParts(
-      Summary bundle,
-      Consumer<List<TailBundle.Part>> onRead,
-      Consumer<RuntimeException> onUnreadable) {
-    Consumer<List<TailBundle.Part>> onParts =
-        parts -> {
-          unreadableCausesByKey.remove(bundle.key());
-          onRead.accept(parts);
-        };
-    new Request<Runnable>(
+  void readContent(Summary bundle, Consumer<TailBundle.Content> onRead) {
+    new Request<TailBundle.Content>(
             Operation.GET,
             bundle.key(),
-            (onResult, onFailure) ->
+            (onContent, onFailure) ->
                 store.get(
                     bundle,
-                    content -> TailBundle.decodeParts(clusterId, content),
-                    parts -> onResult.accept(() -> onParts.accept(parts)),
+                    bytes -> TailBundle.decodeContent(clusterId, bundle.key(), bytes),
+                    onContent,
                     failure -> {
                       if (failure instanceof ObjectStore.NoSuchObjectException) {
-                        onResult.accept(() -> onParts.accept(List.of()));
+                        onContent.accept(TailBundle.Content.DELETED);
                       } else if (ObjectStore.isObjectFailure(failure)
                           && !(failure instanceof UnsupportedFormatException)) {
-                        unreadableCausesByKey.put(
-                            bundle.key(), MonitoredObjectStore.formatFailure(failure));
-                        onResult.accept(() -> onUnreadable.accept(failure));
+                        onContent.accept(TailBundle.Content.ofFailure(failure));
                       } else {
                         onFailure.accept(failure);
                       }
                     }),
-            Runnable::run)
+            content -> {
+              unreadableCausesByKey.compute(
+                  bundle.key(),
+                  (_, _) -> content.failure().map(MonitoredObjectStore::formatFailure).orElse(null));
+              onRead.accept(content);
+            })
         .startAttempt();
   }
 

@@ -61,16 +61,15 @@ public final class BundleSweeper {
       return;
     }
     Summary bundle = bundles.next();
-    source.readParts(
+    source.readContent(
         bundle,
-        parts -> {
-          if (parts.stream()
+        content -> {
+          if (content.failure().isEmpty() && content.parts().stream()
               .allMatch(part -> TailBundle.isObsolete(metadata, part.streamId(), part.end()))) {
             source.deleteBundle(bundle.key(), () -> checkNextBundle(bundles));
           } else {
             checkNextBundle(bundles);
           }
-        },
-        _ -> checkNextBundle(bundles));
+        });
   }
 }

@@ -105,15 +105,14 @@ public final class BundleUnpacker {
   }
 
   private void readBundle(Summary bundle) {
-    source.readParts(
+    source.readContent(
         bundle,
-        parts -> uploadNextPart(parts.iterator()),
-        cause -> {
-          // The records of an archived bundle still exist, unlike those of a corrupt one.
-          if (cause instanceof ObjectStore.ArchiveTierException && !runningRequests.isEmpty()) {
+        content -> {
+          // The records of an archived bundle still exist, unlike those of a corrupt part.
+          if (content.failure().orElse(null) instanceof ObjectStore.ArchiveTierException && !runningRequests.isEmpty()) {
             loop.schedule(BundleSource.RETRY_DELAY_NANOS, () -> readBundle(bundle));
           } else {
-            finishBundle();
+            uploadNextPart(content.parts().iterator());
           }
         });
   }

@@ -91,7 +91,7 @@ public final class BundleWriter {
   private void runRound() {
     isRoundScheduled = false;
     if (!isPutRunning && !collectedParts.isEmpty()) {
-      putBundle(new TailBundle(source.getClusterId(), List.copyOf(collectedParts)));
+      putBundle();
       collectedParts.clear();
       collectedBytes = 0;
     }
@@ -101,10 +101,17 @@ public final class BundleWriter {
     }
   }
 
-  private void putBundle(TailBundle bundle) {
+  private void putBundle() {
     String key =
-        TailBundle.formatPrefix(bundle.clusterId())
+        TailBundle.formatPrefix(source.getClusterId())
             + String.format(Locale.ROOT, "%016x-%019d", runId, storedCount);
+    boolean hasChecksums = metadata.getFeatureLevel() >= PartRecovery.FEATURE_LEVEL;
+    var bundle =
+        new TailBundle(
+            source.getClusterId(),
+            collectedParts.stream()
+                .map(part -> hasChecksums ? PartRecovery.addChecksum(key, part) : part)
+                .toList());
     isPutRunning = true;
     source.storeBundle(key, bundle, () -> handleStored(key, bundle));
   }

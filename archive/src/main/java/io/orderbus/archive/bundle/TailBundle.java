@@ -1,5 +1,7 @@
 package io.orderbus.archive.bundle;
 
+import io.orderbus.protocol.codec.Since;
+import java.util.Optional;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -19,8 +21,30 @@ import java.util.List;
  * watermark counts it, and no reader uses it. Its key is {@code CLUSTER/-bundles/RUN-NUMBER}.
  */
 public record TailBundle(String clusterId, List<Part> parts) {
-  /** The committed entries of one stream from {@code start} to {@code end}, exclusive. */
-  public record Part(int streamId, LogPosition start, LogPosition end, ByteBuf entries) {}
+  /**
+   * The committed entries of one stream from {@code start} to {@code end}, exclusive.
+   *
+   * @param checksum see {@link PartRecovery}; 0 below its feature level
+   */
+  public record Part(
+      int streamId, LogPosition start, LogPosition end, ByteBuf entries, @Since(6) int checksum) {
+    public Part(int streamId, LogPosition start, LogPosition end, ByteBuf entries) {
+      this(streamId, start, end, entries, /* checksum= */ 0);
+    }
+  }
+
+  /**
+   * The parts that a bundle certainly has.
+   *
+   * @param failure why it may have others: it is corrupt or archived
+   */
+  public record Content(List<Part> parts, Optional<RuntimeException> failure) {
+    public static final Content DELETED = new Content(List.of(), Optional.empty());
+
+    public static Content ofFailure(RuntimeException failure) {
+      return new Content(List.of(), Optional.of(failure));
+    }
+  }
 
   private static final ChecksummedFile<TailBundle> FORMAT =
       new ChecksummedFile<>(TailBundle.class, 1);
@@ -30,16 +54,25 @@ public record TailBundle(String clusterId, List<Part> parts) {
   }
 
   /**
-   * Returns the parts of {@code content}, in heap buffers that need no release.
+   * Returns the intact parts of the bundle {@code key}, in heap buffers that need no release.
    *
-   * @throws MalformedDataException if it is not an intact bundle of {@code clusterId}
+   * @throws UnsupportedFormatException if it is from a later release
    */
-  public static List<Part> decodeParts(String clusterId, ByteBuf content) {
+  public static Content decodeContent(String clusterId, String key, ByteBuf content) {
+    ByteBuf bytes = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(content));
+    try {
+      return new Content(decodeParts(clusterId, bytes), Optional.empty());
+    } catch (UnsupportedFormatException e) {
+      throw e;
+    } catch (MalformedDataException e) {
+      return new Content(PartRecovery.findIntactParts(clusterId, key, bytes), Optional.of(e));
+    }
+  }
+
+  private static List<Part> decodeParts(String clusterId, ByteBuf content) {
     TailBundle bundle;
     try {
-      bundle =
-          FORMAT.decode(
-              Unpooled.wrappedBuffer(ByteBufUtil.getBytes(content)), Path.of("the bundle"));
+      bundle = FORMAT.decode(content, Path.of("the bundle"));
     } catch (IOException e) {
       throw new UnsupportedFormatException(String.valueOf(e.getMessage()), e);
     }

@@ -220,16 +220,21 @@ final class BundleBucket implements Bucket {
   }
 
   private List<TailBundle.Part> readBundle(Summary bundle) {
+    TailBundle.Content content = readContent(bundle);
+    content.failure().ifPresent(failure -> unreadableBundlesByKey.put(bundle.key(), failure));
+    return content.parts();
+  }
+
+  private TailBundle.Content readContent(Summary bundle) {
     try {
       ArchivedObject.checkSize(bundle.sizeBytes());
-      return bucket.readObject(bundle, content -> TailBundle.decodeParts(clusterId, content));
+      return bucket.readObject(bundle, bytes -> TailBundle.decodeContent(clusterId, bundle.key(), bytes));
     } catch (UnsupportedFormatException e) {
       throw e;
     } catch (MalformedDataException | ObjectStore.ArchiveTierException e) {
-      unreadableBundlesByKey.put(bundle.key(), e);
-      return List.of();
+      return TailBundle.Content.ofFailure(e);
     } catch (NoSuchObjectException _) {
-      return List.of();
+      return TailBundle.Content.DELETED;
     }
   }
 

@@ -1,5 +1,8 @@
 package io.orderbus.simulation.archive;
 
+import io.orderbus.broker.offline.BucketVerifier.StreamReport;
+import java.util.Arrays;
+import java.util.Map;
 import static io.orderbus.simulation.archive.ArchiveCluster.TIMEOUT;
 import static java.time.Duration.ofHours;
 import static java.time.Duration.ofMinutes;
@@ -31,6 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class BundleFaultTest {
   private static final Duration BUNDLE_TIME = QuietCluster.CHECKPOINT_INTERVAL.plusSeconds(2);
   private static final List<String> STREAM_NAMES = List.of("first", "second", "third");
+  private static final List<String> BUNDLED_NAMES = List.of("first", "third");
 
   private QuietCluster quiet = new QuietCluster(1, ofHours(1));
 
@@ -101,6 +105,50 @@ final class BundleFaultTest {
     quiet.cluster.runFor(ofMinutes(10).plusSeconds(10));
 
     assertThat(quiet.listBundleKeys()).contains(key);
+    assertThat(new Operator(quiet.cluster, "a").waitForProblem("history_unreadable").description())
+        .contains(key);
+  }
+
+  /** A stream id that no checksum covers would give one stream's records to another. */
+  @Test
+  void takesOnlyTheIntactPartsOfABundleWithAnyCorruptByte() {
+    storeSharedBundle();
+    Map<String, Long> endOffsets = QuietCluster.verifyEndOffsets(quiet.venue);
+    byte[] content = quiet.venue.getObjects().get(quiet.listBundleKeys().getLast());
+
+    for (int index = 0; index < content.length; index++) {
+      content[index] ^= 1;
+      List<StreamReport> reports = quiet.venue.verifyBucket();
+      content[index] ^= 1;
+
+      assertThat(reports)
+          .as("index=%d", index)
+          .hasSameSizeAs(STREAM_NAMES)
+          .allMatch(report -> report.problems().size() == 1)
+          .filteredOn(report -> report.endOffset() != endOffsets.get(report.name()))
+          .hasSizeLessThanOrEqualTo(1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoresAndAssessesTheIntactPartsOfACorruptBundle(boolean isTruncated) {
+    storeSharedBundle();
+    quiet.loseAllDisks();
+    String key = quiet.listBundleKeys().getLast();
+    byte[] content = quiet.venue.getObjects().get(key);
+    content[content.length - 10] ^= 1;
+    quiet.venue.getObjects().put(key, Arrays.copyOf(content, content.length - (isTruncated ? 9 : 0)));
+
+    ArchiveCluster restored = quiet.venue.restoreAs("new", GapPolicy.TRUNCATE);
+    BUNDLED_NAMES.forEach(this::acceptLoss);
+
+    assertThat(BUNDLED_NAMES)
+        .map(name -> restored.waitForResult(restored.client.getEndOffsetAsync(name)))
+        .containsExactlyInAnyOrder(2L, 1L);
+    assertThat(BUNDLED_NAMES)
+        .map(name -> waitForResumedOffset(name, TIMEOUT))
+        .containsExactlyInAnyOrder(2L, 1L);
     assertThat(new Operator(quiet.cluster, "a").waitForProblem("history_unreadable").description())
         .contains(key);
   }
@@ -222,6 +270,16 @@ final class BundleFaultTest {
 
   private void createStreams() {
     STREAM_NAMES.forEach(quiet::createStream);
+  }
+
+  /** The last bundle has the second record of each of {@link #BUNDLED_NAMES}. */
+  private void storeSharedBundle() {
+    createStreams();
+    appendRecords(1);
+    quiet.cluster.runFor(BUNDLE_TIME.multipliedBy(3));
+    int bundleCount = quiet.listBundleKeys().size();
+    BUNDLED_NAMES.forEach(quiet::appendRecord);
+    quiet.cluster.waitUntil("a bundle", TIMEOUT, () -> quiet.listBundleKeys().size() > bundleCount);
   }
 
   private void appendRecords(int recordCount) {
