@@ -1,5 +1,6 @@
 package io.orderbus.archive.s3;
 
+import java.util.regex.Pattern;
 import io.netty.buffer.ByteBuf;
 import io.orderbus.archive.ArchivedObject;
 import io.orderbus.archive.BucketMarkers;
@@ -60,6 +61,9 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
   private static final long MIN_TRANSFER_BYTES_PER_MILLISECOND = 2_000;
 
   private static final int MAX_PAGE_KEY_COUNT = 1000;
+
+  /** The nanoseconds since 1970 in 16 digits, which start with 1 until 2043, and 8 random ones. */
+  private static final Pattern SEAWEED_REQUEST_ID_SYNTAX = Pattern.compile("1[0-9A-F]{23}");
 
   static final int STATUS_RANGE_NOT_SATISFIABLE = 416;
 
@@ -274,8 +278,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     // S3 may return an empty page that is truncated, which only a continuation token can pass.
     for (ListObjectsV2Response page : client.listObjectsV2Paginator(request)) {
       boolean isTruncated = requireField("ListObjectsV2", "IsTruncated", page.isTruncated());
-      boolean isFromSeaweedFs =
-          page.sdkHttpResponse().firstMatchingHeader("Server").orElse("").startsWith("SeaweedFS");
+      boolean isFromSeaweedFs = isFromSeaweedFs(page.sdkHttpResponse());
       isSeaweedFs = isFromSeaweedFs;
       if (maxKeyCount == ALL_KEYS && isFromSeaweedFs && VersionListing.maySpanDirectories(prefix)) {
         return VersionListing.listObjects(client, bucket, prefix, startAfter);
@@ -307,6 +310,15 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
       }
     }
     return new Page(List.of(), false);
+  }
+
+  /** A proxy can replace the {@code Server} header, but S3 needs the {@code x-amz-} headers. */
+  private static boolean isFromSeaweedFs(SdkHttpResponse response) {
+    return response.firstMatchingHeader("Server").orElse("").startsWith("SeaweedFS")
+        || response
+            .firstMatchingHeader("x-amz-request-id")
+            .filter(SEAWEED_REQUEST_ID_SYNTAX.asMatchPredicate())
+            .isPresent();
   }
 
   /** Returns the time of {@code response} by the server's clock, or by this host's without one. */

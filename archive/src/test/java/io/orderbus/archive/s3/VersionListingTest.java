@@ -1,5 +1,6 @@
 package io.orderbus.archive.s3;
 
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -39,6 +40,23 @@ class VersionListingTest {
   }
 
   @Test
+  void findsThatObjectBehindAProxyThatReplacesTheServerHeader() throws IOException {
+    var headers = Map.of("Server", "nginx", "X-Amz-Request-Id", "18F9851BBE827ACF41A043AF");
+
+    assertThat(listPage(headers, DIRECTORY, DIRECTORY + "a").objects())
+        .containsExactly(new Summary(DIRECTORY + "c", 1));
+  }
+
+  /** The IDs have the forms of Amazon S3, MinIO, and a server that starts them with seconds. */
+  @ParameterizedTest
+  @ValueSource(strings = {"1B2C3D4E5F6G7H8J", "18F9851BBE827ACF", "6B42A0C874E88A4D89061234"})
+  void listsNoVersionsOfAnotherServerBehindAProxy(String requestId) throws IOException {
+    var headers = Map.of("Server", "nginx", "X-Amz-Request-Id", requestId);
+
+    assertThat(listPage(headers, DIRECTORY, DIRECTORY + "a").objects()).isEmpty();
+  }
+
+  @Test
   void listsNoVersionsOfAnotherServer() throws IOException {
     assertThat(listPage("AmazonS3", "venue/0000000001/a").objects()).isEmpty();
   }
@@ -57,8 +75,13 @@ class VersionListingTest {
 
   private static Page listPage(String serverName, String prefix, String startAfter)
       throws IOException {
+    return listPage(Map.of("Server", serverName), prefix, startAfter);
+  }
+
+  private static Page listPage(Map<String, String> headers, String prefix, String startAfter)
+      throws IOException {
     var server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
-    server.createContext("/", exchange -> sendResponse(exchange, serverName));
+    server.createContext("/", exchange -> sendResponse(exchange, headers));
     server.start();
     URI endpoint = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
     Executor directExecutor = Runnable::run;
@@ -74,10 +97,10 @@ class VersionListingTest {
     }
   }
 
-  private static void sendResponse(HttpExchange exchange, String serverName) throws IOException {
+  private static void sendResponse(HttpExchange exchange, Map<String, String> headers) throws IOException {
     try (exchange) {
       byte[] body = formatBody(exchange.getRequestURI().getQuery()).getBytes(UTF_8);
-      exchange.getResponseHeaders().add("Server", serverName);
+      headers.forEach(exchange.getResponseHeaders()::add);
       exchange.sendResponseHeaders(200, body.length);
       exchange.getResponseBody().write(body);
     }
