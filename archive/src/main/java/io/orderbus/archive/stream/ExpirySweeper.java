@@ -30,6 +30,7 @@ public final class ExpirySweeper {
   private final Backoff fullSweepBackoff = new Backoff(TimeUnit.SECONDS.toNanos(5), Long.MAX_VALUE);
   private long nextFullSweepNanos;
   private @Nullable Cancellable backgroundSweep;
+  private @Nullable Run overdueRun;
 
   /** The descriptor of the last finished run, or else the owner's first. */
   private StreamDescriptor latest;
@@ -72,8 +73,11 @@ public final class ExpirySweeper {
     return sweepOwnObjects(stream, onFinished);
   }
 
-  /** Ends the sweep that continues after a run. */
+  /** Ends the sweeps that continue after a run. */
   public void close() {
+    if (overdueRun != null) {
+      overdueRun.sequence.cancel();
+    }
     if (backgroundSweep != null) {
       backgroundSweep.cancel();
     }
@@ -89,26 +93,66 @@ public final class ExpirySweeper {
                     stream, isCopied.get() ? Stage.PROOF : Stage.GENERATION)
                 .start(onConfirmed);
     List<Step> steps =
-        new ArrayList<>(
             List.of(
                 cleaner.createDescriptorPut(stream),
                 onCopied -> cleaner.copyEntry(getCheckpointKey(stream), isCopied, onCopied),
-                confirmDescriptor));
-    steps.addAll(
-        createSweeps(stream, Optional.of(latest.equals(stream) ? previous : latest), isCopied));
-    return new StepSequence(
-        steps,
-        () -> {
-          if (!latest.equals(stream)) {
-            previous = latest;
-            latest = stream;
-          }
-          boolean isFullSweepDue = loop.getTimeNanos() - nextFullSweepNanos >= 0;
-          startBackgroundSweep(
-              stream,
-              isFullSweepDue ? createSweeps(stream, Optional.empty(), isCopied) : List.of());
-          onFinished.run();
-        });
+                confirmDescriptor);
+    var run = new Run(stream, isCopied, onFinished);
+    run.startSteps(steps);
+    return run;
+  }
+
+  /**
+   * A run that is cancelled during its sweep continues as {@link #overdueRun}. If each listing
+   * outlasted the caller's timeout, no object would be deleted otherwise.
+   */
+  private final class Run implements Cancellable {
+    private final StreamDescriptor stream;
+    private final AtomicBoolean isCopied;
+    private final Runnable onFinished;
+    private Cancellable sequence = Cancellable.NONE;
+    private boolean isSweeping;
+
+    Run(StreamDescriptor stream, AtomicBoolean isCopied, Runnable onFinished) {
+      this.stream = stream;
+      this.isCopied = isCopied;
+      this.onFinished = onFinished;
+    }
+
+    void startSteps(List<Step> preparation) {
+      sequence = new StepSequence(preparation, this::startSweeps);
+    }
+
+    @Override
+    public void cancel() {
+      if (isSweeping && overdueRun == null) {
+        overdueRun = this;
+      } else {
+        sequence.cancel();
+      }
+    }
+
+    private void startSweeps() {
+      isSweeping = true;
+      var swept = Optional.of(latest.equals(stream) ? previous : latest);
+      sequence = new StepSequence(createSweeps(stream, swept, isCopied), this::finishRun);
+    }
+
+    private void finishRun() {
+      isSweeping = false;
+      if (!latest.equals(stream) && latest.start().index() <= stream.start().index()) {
+        previous = latest;
+        latest = stream;
+      }
+      boolean isFullSweepDue = loop.getTimeNanos() - nextFullSweepNanos >= 0;
+      startBackgroundSweep(
+          stream, isFullSweepDue ? createSweeps(stream, Optional.empty(), isCopied) : List.of());
+      if (equals(overdueRun)) {
+        overdueRun = null;
+      } else {
+        onFinished.run();
+      }
+    }
   }
 
   /** Runs {@code fullSweeps}, and deletes the expired origin copies, unless a sweep is running. */

@@ -1,5 +1,8 @@
 package io.orderbus.simulation.archive;
 
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import io.orderbus.client.Producer;
+import java.time.Duration;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -63,6 +66,44 @@ final class SlowListingTest {
     venue.cluster.runFor(ofSeconds(2));
 
     assertThat(venue.listKeys()).doesNotContain(leftoverKey);
+  }
+
+  /** The listing of each sweep takes over a minute, and the start advances meanwhile. */
+  @Test
+  void deletesExpiredObjectsOfAnActiveStreamIfEachListingIsSlow() {
+    ObjectKey firstKey = venue.listKeys().getFirst();
+    for (ServerHost broker : venue.cluster.getServers(Role.BROKER)) {
+      broker.setObjectStoreRouter(store -> delayListings(broker, store, ofSeconds(70)));
+    }
+    venue.restartBrokers();
+    Producer producer = venue.openProducer("gateway");
+    venue.setRetention(ofSeconds(10));
+
+    for (int count = 0; count < 40; count++) {
+      venue.appendRecords(producer, 1);
+      venue.cluster.runFor(ofSeconds(4));
+    }
+
+    assertThat(venue.getStartOffset()).isGreaterThan(30);
+    assertThat(venue.listKeys()).doesNotContain(firstKey);
+  }
+
+  private static ObjectStore delayListings(ServerHost broker, ObjectStore store, Duration delay) {
+    return (ObjectStore)
+        Proxy.newProxyInstance(
+            ObjectStore.class.getClassLoader(),
+            new Class<?>[] {ObjectStore.class},
+            (_, method, arguments) -> {
+              if (!method.getName().equals("list") || !arguments[0].equals("old/0000000001/") || !arguments[2].equals(ObjectStore.ALL_KEYS)) {
+                return method.invoke(store, arguments);
+              }
+              broker
+                  .getEventLoop()
+                  .schedule(
+                      delay.toNanos(),
+                      () -> assertThatNoException().isThrownBy(() -> method.invoke(store, arguments)));
+              return null;
+            });
   }
 
   private void restartWithSlowListings() {
