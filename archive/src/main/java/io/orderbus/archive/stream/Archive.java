@@ -58,6 +58,7 @@ public final class Archive {
   private final ObjectCache cache;
   private final ArchiveCleaner cleaner;
   private final SweepQueue fullSweepQueue = new SweepQueue();
+  private final SweepQueue markerProofQueue = new SweepQueue(/* maxRunningCount= */ 2);
   private final SnapshotArchive snapshots;
   private final ObjectRenewal renewal;
   private final FindingMarkers findingMarkers;
@@ -141,6 +142,8 @@ public final class Archive {
   public WatermarkWriter createWatermarkWriter(int streamId, Runnable onStored) {
     return new WatermarkWriter(
         new WatermarkMarkers(clusterId, streamId),
+        loop,
+        markerProofQueue,
         store,
         unmonitoredStore,
         leftovers,

@@ -10,7 +10,16 @@ final class SweepQueue {
   private static final int MAX_RUNNING_COUNT = 16;
 
   private final SequencedSet<Job> waitingJobs = new LinkedHashSet<>();
+  private final int maxRunningCount;
   private int runningCount;
+
+  SweepQueue() {
+    this(MAX_RUNNING_COUNT);
+  }
+
+  SweepQueue(int maxRunningCount) {
+    this.maxRunningCount = maxRunningCount;
+  }
 
   /** Returns a step that runs {@code sweep} after the earlier ones have started. */
   Step enqueueStep(Step sweep) {
@@ -23,7 +32,7 @@ final class SweepQueue {
   }
 
   private void startJobs() {
-    while (runningCount < MAX_RUNNING_COUNT && !waitingJobs.isEmpty()) {
+    while (runningCount < maxRunningCount && !waitingJobs.isEmpty()) {
       waitingJobs.removeFirst().startSweep();
     }
   }

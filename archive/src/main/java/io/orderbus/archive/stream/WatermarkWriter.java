@@ -1,5 +1,8 @@
 package io.orderbus.archive.stream;
 
+import java.util.concurrent.TimeUnit;
+import io.orderbus.transport.EventLoop;
+import io.orderbus.archive.BucketMarkers;
 import io.orderbus.archive.KeyInterval;
 import io.orderbus.archive.LeftoverKeys;
 import io.orderbus.archive.ObjectStore;
@@ -16,13 +19,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * Stores an owner's {@link WatermarkMarkers}, and deletes each once a later one is stored. Each
  * position has its own key, so a delayed request cannot lower the last marker. A marker is a copy
- * of a new generation's marker, since a put could reach another server behind the endpoint.
+ * of a new generation's marker, since a put could reach another server behind the endpoint. A later
+ * copy of the bucket has that generation too, so a marker that stays the last one gets a proof.
  */
 public final class WatermarkWriter implements Cancellable {
   /** Copies overlap, so that one that hangs delays no later watermark. */
   private static final int MAX_COPY_COUNT = 3;
 
+  /** A proof takes five requests and a generation. An active stream replaces its marker sooner. */
+  private static final long PROOF_DELAY_NANOS = TimeUnit.MINUTES.toNanos(2);
+
   private final WatermarkMarkers markers;
+  private final EventLoop loop;
+  private final SweepQueue proofQueue;
+  private Cancellable proof = Cancellable.NONE;
 
   private final ProvingStore store;
 
@@ -39,12 +49,16 @@ public final class WatermarkWriter implements Cancellable {
 
   WatermarkWriter(
       WatermarkMarkers markers,
+      EventLoop loop,
+      SweepQueue proofQueue,
       ProvingStore store,
       ObjectStore unmonitoredStore,
       LeftoverKeys leftovers,
       RetryScheduler retries,
       Runnable onStored) {
     this.markers = markers;
+    this.loop = loop;
+    this.proofQueue = proofQueue;
     this.store = store;
     this.unmonitoredStore = unmonitoredStore;
     this.leftovers = leftovers;
@@ -73,6 +87,7 @@ public final class WatermarkWriter implements Cancellable {
   @Override
   public void cancel() {
     requests.values().forEach(Cancellable::cancel);
+    proof.cancel();
   }
 
   private Cancellable startCopy(LogPosition position) {
@@ -90,12 +105,31 @@ public final class WatermarkWriter implements Cancellable {
     if (!hasMarker(position)) {
       obsoletePosition = storedPosition;
       storedPosition = position;
+      proof.cancel();
+      proof = loop.schedule(PROOF_DELAY_NANOS, () -> proveMarker(position));
     }
     if (obsoletePosition != null) {
       deleteMarker(obsoletePosition);
     }
     storeMarker(requestedPosition);
     onStored.run();
+  }
+
+  private void proveMarker(LogPosition position) {
+    String key = markers.formatKey(position);
+    var put =
+        new ConfirmedPut(
+            store,
+            markers.streamId(),
+            key,
+            () -> BucketMarkers.encodeContent(key),
+            ConfirmedPut.Stage.GENERATION);
+    proof =
+        proofQueue
+            .enqueueStep(
+                onProven ->
+                    retries.retryCommand("upload", markers.streamId(), put::startAttempt, onProven))
+            .start(() -> {});
   }
 
   /** The first call also deletes what earlier owners have left before the stored marker. */

@@ -1,5 +1,6 @@
 package io.orderbus.simulation.archive;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.orderbus.simulation.archive.ArchiveCluster.STREAM;
 import static io.orderbus.simulation.archive.ArchiveCluster.TIMEOUT;
 import static java.time.Duration.ofSeconds;
@@ -120,6 +121,27 @@ final class WatermarkMarkerTest {
   }
 
   @Test
+  void storesTheLastMarkerAgainIfANewCopyOfTheBucketHasTakenIt() {
+    offloadWithMisroutedMarker();
+    venue.cluster.runFor(ofSeconds(130));
+
+    venue.getObjects().keySet().removeIf(key -> hasRecord(key, 15));
+
+    assertGap(10, 20);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The watermark passes a marker before its proof",
+      withExceptions = AssertionError.class)
+  void advancesNoWatermarkOnAMarkerThatANewCopyOfTheBucketHasTaken() {
+    offloadWithMisroutedMarker();
+
+    assertThat(getMarkers().keySet())
+        .anyMatch(key -> WatermarkMarkers.parseKey(key).orElseThrow().offset() == 20);
+  }
+
+  @Test
   void keepsOneMarkerUntilTheStreamIsDeleted() {
     venue.appendObjects(openProducer(), 3);
     venue.restartBrokers();
@@ -138,6 +160,25 @@ final class WatermarkMarkerTest {
     return ObjectKey.parse(key)
         .filter(parsed -> parsed.start().offset() <= offset && offset < parsed.end().offset())
         .isPresent();
+  }
+
+  /** The bucket is copied directly before the request for the marker of offset 20. */
+  private void offloadWithMisroutedMarker() {
+    InMemoryObjectStore copy = venue.cluster.createObjectStore();
+    venue.redirectWrites(
+        copy,
+        key -> {
+          if (!failingKeyFilter.test(key)) {
+            return false;
+          }
+          copy.getObjects().putAll(venue.getObjects());
+          return true;
+        });
+    Producer producer = venue.openProducer("gateway");
+    venue.appendObjects(producer, 1);
+    failingKeyFilter = key -> key.startsWith(MARKER_PREFIX);
+    venue.appendObjects(producer, 1);
+    failingKeyFilter = _ -> false;
   }
 
   private Producer openProducer() {

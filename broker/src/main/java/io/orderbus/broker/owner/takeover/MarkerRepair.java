@@ -46,7 +46,12 @@ final class MarkerRepair {
       writer = stream.broker().archive().createWatermarkWriter(stream.getStreamId(), () -> {});
       writer.storeMarker(offloadedEnd);
     }
-    return writer.hasMarker(offloadedEnd);
+    if (!writer.hasMarker(offloadedEnd)) {
+      return false;
+    }
+    // The writer's later proof would store a marker again that the operator has deleted.
+    writer.cancel();
+    return true;
   }
 
   void cancel() {
