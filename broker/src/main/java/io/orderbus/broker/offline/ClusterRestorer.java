@@ -41,7 +41,7 @@ public final class ClusterRestorer {
   public enum GapPolicy {
     /** The caller restores nothing. */
     FAIL,
-    /** The stream ends at its first gap. */
+    /** The stream ends at its first gap, unless that consists of its oldest objects. */
     TRUNCATE,
     /** The stream ends with its last intact object. Readers wait at each gap until it is filled. */
     KEEP

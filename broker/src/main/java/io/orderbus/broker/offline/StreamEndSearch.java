@@ -56,6 +56,14 @@ final class StreamEndSearch {
    */
   private Optional<LogPosition> maxEnd = Optional.empty();
 
+  /**
+   * Whether a truncation passes a gap before the first record, which an expiry rule leaves. It would
+   * otherwise discard every record.
+   */
+  private boolean skipsLeadingGap = true;
+
+  private boolean hasSkippedLeadingGap;
+
   StreamEndSearch(Bucket bucket, StoredStream stream) {
     this.bucket = bucket;
     this.stream = stream;
@@ -69,9 +77,16 @@ final class StreamEndSearch {
    */
   Result findEnd(GapPolicy policy) {
     while (corruptionsByKey.size() <= MAX_CORRUPT_OBJECT_COUNT) {
-      Optional<Result> result = tryFindEnd(policy);
-      if (result.isPresent()) {
-        return result.get();
+      try {
+        Optional<Result> result = tryFindEnd(policy);
+        if (result.isPresent()) {
+          return result.get();
+        }
+      } catch (MalformedDataException e) {
+        if (!hasSkippedLeadingGap || e instanceof UnsupportedFormatException) {
+          throw e;
+        }
+        skipsLeadingGap = false;
       }
     }
     throw createError("its last %d objects are corrupt".formatted(corruptionsByKey.size()));
@@ -79,14 +94,16 @@ final class StreamEndSearch {
 
   /**
    * Returns nothing if it has found another corrupt object, a gap after the last checkpoint, or a
-   * marker after the listed objects.
+   * marker after the listed objects, or that it has skipped an unfinished upload.
    */
   private Optional<Result> tryFindEnd(GapPolicy policy) {
     Coverage coverage = listCoverage();
+    LogPosition firstStored = skipLeadingGap(coverage, policy);
+    hasSkippedLeadingGap = !firstStored.equals(descriptor.start());
     LogPosition end =
         descriptor.clampToOriginEnd(
             policy == GapPolicy.TRUNCATE
-                ? coverage.findFirstMissing(descriptor.start())
+                ? coverage.findFirstMissing(firstStored)
                 : maxEnd.orElseGet(coverage::getIntactEnd));
     if (coverage.hasUnknownOrigin()) {
       throw createError("it has had an accepted loss, and no intact descriptor says where");
@@ -112,6 +129,10 @@ final class StreamEndSearch {
       }
     }
     LogPosition streamEnd = StreamEnd.resolve(coverage, offloadedIndex, lastMarker).position();
+    if (hasSkippedLeadingGap && streamEnd.index() < firstStored.index()) {
+      skipsLeadingGap = false;
+      return Optional.empty();
+    }
     LogPosition storedEnd = Coverage.getLater(streamEnd, coverage.getListedEnd());
 
     List<Problem> problems = new ArrayList<>(stream.problems());
@@ -122,6 +143,19 @@ final class StreamEndSearch {
         .findGaps(streamEnd, storedEnd)
         .forEach(gap -> problems.add(Problem.createUnfinishedUpload(gap)));
     return Optional.of(new Result(listOrigins(end), tail.get(), storedEnd, problems));
+  }
+
+  /** Returns the position from which {@code policy} searches for the first gap. */
+  private LogPosition skipLeadingGap(Coverage coverage, GapPolicy policy) {
+    LogPosition start = descriptor.start();
+    if (policy != GapPolicy.TRUNCATE || !skipsLeadingGap) {
+      return start;
+    }
+    // The owner stores the checkpoint at the start again, so an object without records can be first.
+    return coverage.findGaps(start, coverage.getIntactEnd()).stream()
+        .filter(gap -> gap.start().offset() == start.offset())
+        .map(Coverage.Span::end)
+        .reduce(start, (_, later) -> later);
   }
 
   private Coverage listCoverage() {
