@@ -51,6 +51,8 @@ public final class RangeCheck {
 
   private final ProvingStore store;
   private final int streamId;
+  private final String clusterId;
+  private final StreamMetadata stream;
   private final KeyRange keyRange;
   private final LogPosition start;
   private final LogPosition watermark;
@@ -61,6 +63,9 @@ public final class RangeCheck {
   /** Whether a gap still needs a proven listing. A cluster can prove only its own prefix. */
   private boolean needsProof;
 
+  /** Whether a finding is extended to the start of its object. */
+  private boolean searchesEarlierStart = true;
+
   public RangeCheck(
       ProvingStore store,
       String clusterId,
@@ -70,6 +75,8 @@ public final class RangeCheck {
       Consumer<Outcome> callback) {
     this.store = store;
     this.streamId = stream.streamId();
+    this.clusterId = clusterId;
+    this.stream = stream;
     this.keyRange = KeyRange.findRange(clusterId, stream.getOrigins(), position);
     this.start = keyRange.clampToStart(position);
     this.watermark = new LogPosition(stream.offloadedIndex() + 1, stream.offloadedOffset());
@@ -121,7 +128,7 @@ public final class RangeCheck {
       needsProof = false;
       listFirstPage(/* isProven= */ true);
     } else if (holder.isEmpty()) {
-      callback.accept(describeGap(objects.stream().map(Listed::key).toList()));
+      reportGap(describeGap(objects.stream().map(Listed::key).toList()));
     } else if (depth == Depth.KEYS && !holder.get().summary().isArchived()) {
       callback.accept(new Passed(findContiguousEnd(objects)));
     } else {
@@ -163,6 +170,48 @@ public final class RangeCheck {
             callback.accept(new Inconclusive());
           }
         });
+  }
+
+  private void reportGap(Unreadable found) {
+    LogPosition objectStart =
+        causesByKey.keySet().stream()
+            .map(ObjectKey::start)
+            .min(Comparator.comparingLong(LogPosition::index))
+            .orElse(start);
+    if (searchesEarlierStart && !causesByKey.isEmpty() && !found.range().isInverted()) {
+      LogPosition retainedStart = stream.getRetainedStart();
+      searchEarlierStart(
+          objectStart.index() < retainedStart.index() ? retainedStart : objectStart, found);
+    } else {
+      callback.accept(found);
+    }
+  }
+
+  /** An overlapping object may have the entries from {@code position} on, so they need a check. */
+  private void searchEarlierStart(LogPosition position, Unreadable found) {
+    if (position.offset() >= start.offset()) {
+      callback.accept(found);
+      return;
+    }
+    var check =
+        new RangeCheck(
+            store,
+            clusterId,
+            stream,
+            position,
+            Depth.CONTENT,
+            outcome -> {
+              switch (outcome) {
+                case Passed passed -> searchEarlierStart(passed.end(), found);
+                case Unreadable earlier when earlier.range().end().equals(found.range().end()) ->
+                    callback.accept(earlier);
+                case Unreadable earlier when earlier.range().end().index() > position.index() ->
+                    searchEarlierStart(earlier.range().end(), found);
+                case Unreadable _, Inconclusive _ -> callback.accept(found);
+              }
+            });
+    check.searchesEarlierStart = false;
+    check.listObjects();
   }
 
   /** The gap ends at the next object, and at the latest with the range's offloaded entries. */

@@ -1,5 +1,6 @@
 package io.orderbus.simulation.archive;
 
+import org.junit.jupiter.params.provider.EnumSource;
 import static io.orderbus.simulation.archive.ArchiveCluster.STREAM;
 import static io.orderbus.simulation.archive.ArchiveCluster.listRecords;
 import static java.time.Duration.ofSeconds;
@@ -166,6 +167,18 @@ class UnreadableHistoryTest {
     operator.waitUntilHealthy();
     cluster.runFor(ofSeconds(15));
     assertThat(listMarkerKeys()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CORRUPT", "ARCHIVED"})
+  void reportsAllOffsetsOfAnObjectThatIsFirstReadInItsMiddle(Damage damage) {
+    venue.appendObjects(producer, 40);
+    damageObject(damage, 10);
+    restartBrokers();
+
+    verifyUnreadable(() -> venue.readRecords(17), formatOffsets(10));
+
+    assertThat(operator.waitForProblem(PROBLEM_KIND).description()).contains(formatOffsets(10));
   }
 
   /** A read inside the object finds only a suffix of the range, as the content scan can. */
