@@ -54,7 +54,8 @@ public sealed interface Result {
       return new Failure(
           ErrorCode.PRECONDITION_FAILED,
           ("the upload of snapshotId=%d has ended: producer %s has begun a later one, or it has"
-                  + " timed out, or a loss of records was accepted")
+                  + " timed out, or the producer's snapshot was deleted, or a loss of records was"
+ + " accepted")
               .formatted(snapshotId, producerName));
     }
   }

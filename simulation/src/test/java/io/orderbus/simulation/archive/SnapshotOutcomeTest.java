@@ -199,6 +199,21 @@ final class SnapshotOutcomeTest {
   }
 
   @Test
+  void storeNamesTheDeletionThatHasEndedItsUpload() {
+    snapshots.storeSnapshot(producer, 0, FIRST);
+    var stored = snapshots.startStore(producer, 0, SECOND);
+    snapshots.waitForNewKey("/snapshots/");
+    venue.clientHost.setPaused(true);
+    var store = cluster.startClient("a").getClient().getSnapshotStore();
+    assertThat(venue.waitForResult(store.deleteSnapshotAsync(STREAM, MATCHER))).isTrue();
+    venue.clientHost.setPaused(false);
+
+    SnapshotCluster.assertFailure(
+        Code.PRECONDITION_FAILED, "snapshot was deleted", () -> venue.waitForResult(stored));
+    assertThat(snapshots.listSnapshots()).isEmpty();
+  }
+
+  @Test
   void restoreOmitsSnapshotsWhoseDeletionMarkerIsCorrupt() {
     snapshots.storeSnapshot(producer, 0, FIRST);
     snapshots.storeSnapshot(producer, 0, SECOND);
