@@ -470,7 +470,21 @@ final class WorkloadRun {
     if (!standbyFigures.isEmpty()) {
       report.addStandbyFigures(standbyFigures);
     }
+    keepFailedHistory(history, report);
     return report;
+  }
+
+  /** The report is written even if the history does not fit on the disk. */
+  private void keepFailedHistory(RunHistory history, Report report) {
+    try {
+      Optional<Path> directory = FailedHistory.storeHistory(history, report, options.report.file);
+      if (directory.isPresent()) {
+        Files.copy(options.workload.file, directory.get().resolve("workload.yaml"));
+        log.printProgress("kept the history in " + directory.get());
+      }
+    } catch (IOException e) {
+      log.printProgress("cannot keep the history beside --report: " + e);
+    }
   }
 
   private static Optional<ClusterState> getHealthyState(ClusterAdmin admin, int streamCount) {

@@ -1,5 +1,6 @@
 package io.orderbus.rig.history;
 
+import io.orderbus.rig.runner.FailedHistory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -75,6 +76,23 @@ class HistoryArchiveTest {
     JsonNode report = Report.create(copy, observations).toJson();
     assertThat(report.get("safety_violations")).hasSize(3);
     assertThat(report).isEqualTo(Report.create(run.getHistory(), observations).toJson());
+  }
+
+  @Test
+  void keepsTheHistoryOfAFailedCheck() throws IOException {
+    ServerObservations observations = new ServerObservations(List.of(), null, List.of());
+    Report report = Report.create(run.getHistory(), observations);
+
+    Path kept =
+        FailedHistory.storeHistory(run.getHistory(), report, directory.resolve("report.json"))
+            .orElseThrow();
+
+    for (WorkerPlan worker : stream.getWorkers()) {
+      Path file = kept.resolve(HistoryArchive.getFileName(stream, worker));
+      HistoryArchive.readArchive(copy.files(), stream, worker, FailedHistory.RUN_ID, file);
+    }
+    assertThat(Report.create(copy, observations).toJson()).isEqualTo(report.toJson());
+    assertThat(kept.resolve("failed-run.json")).content().contains("timeline", "workerStarts");
   }
 
   @Test
