@@ -4,6 +4,8 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 
 ## Producers and sessions
 
+- [An outage rejected writes as `OVERLOADED`](history-outage-reported-as-overload.md)
+- [The producer of a hung application opened a new epoch](history-hung-application-reopens.md)
 - [Ordinary stalls renewed the overload limit forever](stalls-renew-overload-limit.md)
 - [An attach above the last sequence suppressed acknowledgements](attach-ahead-suppresses-acks.md)
 - [A listener that blocks hangs its client (open)](blocked-listener-hangs-client.md)
@@ -115,6 +117,13 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 
 ## The object store, snapshots and restore
 
+- [A store's failure did not name the deletion that caused it](snapshot-failure-omits-deletion.md)
+- [Slow listings kept expired objects forever](slow-sweep-never-deletes.md)
+- [`history_unreadable` named only the later offsets of an object](unreadable-object-read-in-middle.md)
+- [`--on-gap truncate` dropped a whole stream after an expiry rule (partly open)](truncation-after-expiry-rule.md)
+- [A new copy of the bucket took the last watermark marker (partly open)](new-copy-takes-watermark-marker.md)
+- [A proxy disabled the fixes for SeaweedFS](proxy-hides-seaweed.md)
+- [One corrupt byte lost all parts of a bundle](corrupt-bundle-loses-intact-parts.md)
 - [`verify` and `restore` omitted a stream that only bundles had](restore-omits-bundled-stream.md)
 - [Refused bundles left the cluster `HEALTHY`](refused-bundles-not-reported.md)
 - [`restore --on-gap keep` omitted a stream because a bundle followed its corrupt object](keep-omits-stream-after-bundle.md)
@@ -281,6 +290,7 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 
 ## Commands, configuration and examples
 
+- [The rig discarded the history of a failed check](rig-discards-failed-history.md)
 - [A broker that had missed a revocation served the client](stale-broker-forwards-revoked-client.md)
 - [Brokers that were cut off renewed an endpoint's lease](endpoint-lease-from-one-zone.md)
 - [A broker of 0.4.0 renewed an endpoint's lease](old-broker-renews-endpoint-lease.md)
