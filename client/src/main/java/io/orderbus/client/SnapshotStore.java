@@ -44,8 +44,8 @@ public interface SnapshotStore {
    * @param offset the content reflects exactly the records below this offset
    * @throws IOException from {@code content}
    * @throws OrderbusException {@code PRECONDITION_FAILED} if the producer is fenced, has begun a
-   *     later snapshot, or had its snapshot deleted meanwhile; {@code INVALID_ARGUMENT} or {@code EXPIRED} if {@code offset} is outside
-   *     the stream
+   *     later snapshot, or had its snapshot deleted meanwhile; {@code INVALID_ARGUMENT} or {@code
+   *     EXPIRED} if {@code offset} is outside the stream
    */
   SnapshotInfo storeSnapshot(Producer producer, long offset, ContentWriter content)
       throws IOException;

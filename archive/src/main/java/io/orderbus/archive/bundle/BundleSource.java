@@ -141,7 +141,8 @@ public final class BundleSource {
             content -> {
               unreadableCausesByKey.compute(
                   bundle.key(),
-                  (_, _) -> content.failure().map(MonitoredObjectStore::formatFailure).orElse(null));
+                  (_, _) ->
+                      content.failure().map(MonitoredObjectStore::formatFailure).orElse(null));
               onRead.accept(content);
             })
         .startAttempt();

@@ -64,8 +64,9 @@ public final class BundleSweeper {
     source.readContent(
         bundle,
         content -> {
-          if (content.failure().isEmpty() && content.parts().stream()
-              .allMatch(part -> TailBundle.isObsolete(metadata, part.streamId(), part.end()))) {
+          if (content.failure().isEmpty()
+              && content.parts().stream()
+                  .allMatch(part -> TailBundle.isObsolete(metadata, part.streamId(), part.end()))) {
             source.deleteBundle(bundle.key(), () -> checkNextBundle(bundles));
           } else {
             checkNextBundle(bundles);

@@ -109,7 +109,8 @@ public final class BundleUnpacker {
         bundle,
         content -> {
           // The records of an archived bundle still exist, unlike those of a corrupt part.
-          if (content.failure().orElse(null) instanceof ObjectStore.ArchiveTierException && !runningRequests.isEmpty()) {
+          if (content.failure().orElse(null) instanceof ObjectStore.ArchiveTierException
+              && !runningRequests.isEmpty()) {
             loop.schedule(BundleSource.RETRY_DELAY_NANOS, () -> readBundle(bundle));
           } else {
             uploadNextPart(content.parts().iterator());

@@ -1,7 +1,5 @@
 package io.orderbus.archive.bundle;
 
-import io.orderbus.protocol.codec.Since;
-import java.util.Optional;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -10,11 +8,13 @@ import io.orderbus.archive.ObjectKey;
 import io.orderbus.node.disk.ChecksummedFile;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.UnsupportedFormatException;
+import io.orderbus.protocol.codec.Since;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * One object with the recent entries of many streams that wait for an object of their own. No

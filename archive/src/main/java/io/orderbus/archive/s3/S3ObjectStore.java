@@ -1,6 +1,5 @@
 package io.orderbus.archive.s3;
 
-import java.util.regex.Pattern;
 import io.netty.buffer.ByteBuf;
 import io.orderbus.archive.ArchivedObject;
 import io.orderbus.archive.BucketMarkers;
@@ -17,6 +16,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;

@@ -93,10 +93,10 @@ public final class ExpirySweeper {
                     stream, isCopied.get() ? Stage.PROOF : Stage.GENERATION)
                 .start(onConfirmed);
     List<Step> steps =
-            List.of(
-                cleaner.createDescriptorPut(stream),
-                onCopied -> cleaner.copyEntry(getCheckpointKey(stream), isCopied, onCopied),
-                confirmDescriptor);
+        List.of(
+            cleaner.createDescriptorPut(stream),
+            onCopied -> cleaner.copyEntry(getCheckpointKey(stream), isCopied, onCopied),
+            confirmDescriptor);
     var run = new Run(stream, isCopied, onFinished);
     run.startSteps(steps);
     return run;

@@ -1,7 +1,5 @@
 package io.orderbus.archive.stream;
 
-import java.util.concurrent.TimeUnit;
-import io.orderbus.transport.EventLoop;
 import io.orderbus.archive.BucketMarkers;
 import io.orderbus.archive.KeyInterval;
 import io.orderbus.archive.LeftoverKeys;
@@ -11,9 +9,11 @@ import io.orderbus.archive.RetryScheduler;
 import io.orderbus.archive.WatermarkMarkers;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.transport.Cancellable;
+import io.orderbus.transport.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**

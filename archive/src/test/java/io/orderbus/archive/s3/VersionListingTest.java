@@ -1,6 +1,5 @@
 package io.orderbus.archive.s3;
 
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +13,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.junit.jupiter.api.Test;
@@ -97,7 +97,8 @@ class VersionListingTest {
     }
   }
 
-  private static void sendResponse(HttpExchange exchange, Map<String, String> headers) throws IOException {
+  private static void sendResponse(HttpExchange exchange, Map<String, String> headers)
+      throws IOException {
     try (exchange) {
       byte[] body = formatBody(exchange.getRequestURI().getQuery()).getBytes(UTF_8);
       headers.forEach(exchange.getResponseHeaders()::add);

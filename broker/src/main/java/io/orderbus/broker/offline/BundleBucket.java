@@ -228,7 +228,8 @@ final class BundleBucket implements Bucket {
   private TailBundle.Content readContent(Summary bundle) {
     try {
       ArchivedObject.checkSize(bundle.sizeBytes());
-      return bucket.readObject(bundle, bytes -> TailBundle.decodeContent(clusterId, bundle.key(), bytes));
+      return bucket.readObject(
+          bundle, bytes -> TailBundle.decodeContent(clusterId, bundle.key(), bytes));
     } catch (UnsupportedFormatException e) {
       throw e;
     } catch (MalformedDataException | ObjectStore.ArchiveTierException e) {

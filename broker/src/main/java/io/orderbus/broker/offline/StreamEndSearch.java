@@ -57,8 +57,8 @@ final class StreamEndSearch {
   private Optional<LogPosition> maxEnd = Optional.empty();
 
   /**
-   * Whether a truncation passes a gap before the first record, which an expiry rule leaves. It would
-   * otherwise discard every record.
+   * Whether a truncation passes a gap before the first record, which an expiry rule leaves. It
+   * would otherwise discard every record.
    */
   private boolean skipsLeadingGap = true;
 
@@ -151,7 +151,8 @@ final class StreamEndSearch {
     if (policy != GapPolicy.TRUNCATE || !skipsLeadingGap) {
       return start;
     }
-    // The owner stores the checkpoint at the start again, so an object without records can be first.
+    // The owner stores the checkpoint at the start again, so an object without records can be
+    // first.
     return coverage.findGaps(start, coverage.getIntactEnd()).stream()
         .filter(gap -> gap.start().offset() == start.offset())
         .map(Coverage.Span::end)

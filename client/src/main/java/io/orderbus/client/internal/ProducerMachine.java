@@ -490,7 +490,10 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
         Math.min(eventLoop.getTimeNanos() - startNanos, admission.getLatencyNanos());
     if (latencyNanos > 0) {
       rejectBacklogIfDue(
-          2 * latencyNanos, sender.findSuspensionCause().orElse(followsOutage ? RejectReason.UNAVAILABLE : RejectReason.OVERLOADED));
+          2 * latencyNanos,
+          sender
+              .findSuspensionCause()
+              .orElse(followsOutage ? RejectReason.UNAVAILABLE : RejectReason.OVERLOADED));
     }
     reopenPending = false;
     beginEpoch(toPosition(info));

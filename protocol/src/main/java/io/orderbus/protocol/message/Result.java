@@ -55,7 +55,7 @@ public sealed interface Result {
           ErrorCode.PRECONDITION_FAILED,
           ("the upload of snapshotId=%d has ended: producer %s has begun a later one, or it has"
                   + " timed out, or the producer's snapshot was deleted, or a loss of records was"
- + " accepted")
+                  + " accepted")
               .formatted(snapshotId, producerName));
     }
   }

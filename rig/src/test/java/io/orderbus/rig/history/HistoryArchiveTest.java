@@ -1,6 +1,5 @@
 package io.orderbus.rig.history;
 
-import io.orderbus.rig.runner.FailedHistory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +8,7 @@ import io.orderbus.rig.plan.StreamPlan;
 import io.orderbus.rig.plan.WorkerPlan;
 import io.orderbus.rig.report.Report;
 import io.orderbus.rig.report.ServerObservations;
+import io.orderbus.rig.runner.FailedHistory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,8 +1,5 @@
 package io.orderbus.simulation.archive;
 
-import io.orderbus.broker.offline.BucketVerifier.StreamReport;
-import java.util.Arrays;
-import java.util.Map;
 import static io.orderbus.simulation.archive.ArchiveCluster.TIMEOUT;
 import static java.time.Duration.ofHours;
 import static java.time.Duration.ofMinutes;
@@ -13,6 +10,7 @@ import io.orderbus.archive.InMemoryObjectStore.Fault;
 import io.orderbus.archive.ObjectKey;
 import io.orderbus.archive.ObjectStore;
 import io.orderbus.archive.StreamDescriptor;
+import io.orderbus.broker.offline.BucketVerifier.StreamReport;
 import io.orderbus.broker.offline.ClusterRestorer.GapPolicy;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.protocol.metadata.StreamMetadata;
@@ -22,7 +20,9 @@ import io.orderbus.simulation.scenario.Operator;
 import io.orderbus.simulation.standby.Regions;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -138,7 +138,10 @@ final class BundleFaultTest {
     String key = quiet.listBundleKeys().getLast();
     byte[] content = quiet.venue.getObjects().get(key);
     content[content.length - 10] ^= 1;
-    quiet.venue.getObjects().put(key, Arrays.copyOf(content, content.length - (isTruncated ? 9 : 0)));
+    quiet
+        .venue
+        .getObjects()
+        .put(key, Arrays.copyOf(content, content.length - (isTruncated ? 9 : 0)));
 
     ArchiveCluster restored = quiet.venue.restoreAs("new", GapPolicy.TRUNCATE);
     BUNDLED_NAMES.forEach(this::acceptLoss);

@@ -1,17 +1,17 @@
 package io.orderbus.simulation.archive;
 
-import static org.assertj.core.api.Assertions.assertThatNoException;
-import io.orderbus.client.Producer;
-import java.time.Duration;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.orderbus.archive.ObjectKey;
 import io.orderbus.archive.ObjectStore;
 import io.orderbus.broker.offline.ClusterRestorer.GapPolicy;
+import io.orderbus.client.Producer;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.simulation.cluster.ServerHost;
 import java.lang.reflect.Proxy;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -94,14 +94,18 @@ final class SlowListingTest {
             ObjectStore.class.getClassLoader(),
             new Class<?>[] {ObjectStore.class},
             (_, method, arguments) -> {
-              if (!method.getName().equals("list") || !arguments[0].equals("old/0000000001/") || !arguments[2].equals(ObjectStore.ALL_KEYS)) {
+              if (!method.getName().equals("list")
+                  || !arguments[0].equals("old/0000000001/")
+                  || !arguments[2].equals(ObjectStore.ALL_KEYS)) {
                 return method.invoke(store, arguments);
               }
               broker
                   .getEventLoop()
                   .schedule(
                       delay.toNanos(),
-                      () -> assertThatNoException().isThrownBy(() -> method.invoke(store, arguments)));
+                      () ->
+                          assertThatNoException()
+                              .isThrownBy(() -> method.invoke(store, arguments)));
               return null;
             });
   }

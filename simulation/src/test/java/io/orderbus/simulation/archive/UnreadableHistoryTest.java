@@ -1,6 +1,5 @@
 package io.orderbus.simulation.archive;
 
-import org.junit.jupiter.params.provider.EnumSource;
 import static io.orderbus.simulation.archive.ArchiveCluster.STREAM;
 import static io.orderbus.simulation.archive.ArchiveCluster.listRecords;
 import static java.time.Duration.ofSeconds;
@@ -34,6 +33,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.slf4j.LoggerFactory;
 
 /** A stream of five objects of 10 records, of which some cannot be read. */

@@ -1,6 +1,5 @@
 package io.orderbus.simulation.archive;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.orderbus.simulation.archive.ArchiveCluster.STREAM;
 import static io.orderbus.simulation.archive.ArchiveCluster.TIMEOUT;
 import static java.time.Duration.ofSeconds;
@@ -23,6 +22,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The markers from which {@code verify} tells an unfinished upload from a lost object. */
 final class WatermarkMarkerTest {

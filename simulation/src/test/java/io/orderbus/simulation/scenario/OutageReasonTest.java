@@ -1,15 +1,15 @@
 package io.orderbus.simulation.scenario;
 
-import io.orderbus.simulation.cluster.ClientHost;
-import io.orderbus.client.OrderbusClient;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orderbus.client.AppendResult;
+import io.orderbus.client.OrderbusClient;
 import io.orderbus.client.Producer;
 import io.orderbus.client.RejectReason;
 import io.orderbus.protocol.metadata.Role;
+import io.orderbus.simulation.cluster.ClientHost;
 import io.orderbus.simulation.cluster.ClusterConfig;
 import io.orderbus.simulation.cluster.ServerHost;
 import io.orderbus.simulation.cluster.SimulatedCluster;

@@ -1,7 +1,5 @@
 package io.orderbus.simulation.scenario;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import static io.orderbus.protocol.metadata.Role.STORAGE;
 import static io.orderbus.client.ProducerEvent.Type.CLOSED;
 import static io.orderbus.client.ProducerEvent.Type.FENCED;
 import static io.orderbus.client.ProducerEvent.Type.OPENED;
@@ -9,6 +7,7 @@ import static io.orderbus.client.ProducerEvent.Type.OUTCOME_QUERY;
 import static io.orderbus.client.ProducerEvent.Type.SESSION_TIMEOUT;
 import static io.orderbus.client.ProducerEvent.Type.WRITE_TIMEOUT;
 import static io.orderbus.protocol.metadata.Role.BROKER;
+import static io.orderbus.protocol.metadata.Role.STORAGE;
 import static io.orderbus.simulation.scenario.LoadedCluster.RECORD_BYTES;
 import static io.orderbus.simulation.scenario.LoadedCluster.RESUME_LIMIT;
 import static java.time.Duration.ofMillis;
@@ -29,6 +28,7 @@ import io.orderbus.simulation.history.StreamHistory;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
