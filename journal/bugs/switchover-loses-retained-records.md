@@ -17,6 +17,7 @@ The failback and the switchover back both exited with 0. The other cluster then 
 | A standby that is ahead already, from an earlier release | It shows `standby_lagging` with the offsets, and takes no switchover. |
 
 One more fault was in the way. The primary admits a snapshot at its start offset, and a mirror that copied it first could never adopt that start. At feature level 6 it can.
+A model also read that a failback kept retention marks whose copies of pages it had discarded, until the next settings arrived. It now drops them with the order of the truncation (`RoleChangeTest`).
 
 **Rejected.** Copying the missing records again would lower the start, and a deposed owner's sweep can still delete any key below the old one. Accepting the failback and refusing only the switchover leaves a standby whose promotion loses retained records.
 Adopting the start without waiting for the offload would delete pages of evicted producers before their copies are in the bucket.

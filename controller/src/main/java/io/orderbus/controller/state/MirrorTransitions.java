@@ -184,8 +184,11 @@ final class MirrorTransitions {
     }
     Mirror old = getMirror(stream);
     int skipCount = Math.max(old.primarySkipCount(), Origin.countSkips(origins));
-    return ordered.withAttribute(
-        new Mirror(old.settingsVersion(), old.primaryZone(), skipCount, old.phase()), version);
+    // A mark vouches for copies of pages, which the truncation can discard.
+    Retention retention = stream.getRetention();
+    return ordered
+        .withAttribute(new Retention(retention.maxAgeMillis(), retention.clockMillis(), List.of()), version)
+        .withAttribute(new Mirror(old.settingsVersion(), old.primaryZone(), skipCount, old.phase()), version);
   }
 
   /**

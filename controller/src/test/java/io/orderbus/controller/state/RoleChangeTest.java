@@ -1,5 +1,8 @@
 package io.orderbus.controller.state;
 
+import io.orderbus.protocol.metadata.StreamAttribute.Retention;
+import io.orderbus.protocol.metadata.Origin;
+import io.orderbus.protocol.log.LogPosition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orderbus.controller.state.Change.ApplyCommandInOrder;
@@ -110,6 +113,21 @@ class RoleChangeTest {
     applyCommand(new PutMirror(0, 1, "orders", 1, /* settingsVersion= */ 101, 0, secondZone, 0));
 
     assertThat(getStream().getPreferredZone()).isEqualTo(expectedZone);
+  }
+
+  /** A mark vouches for copies of pages, which can follow the cut. */
+  @Test
+  void failbackDropsTheRetentionMarks() {
+    endHandover(ClusterRole.PRIMARY, 1);
+    var mark = new Retention.Mark(new LogPosition(5, 3), /* clockMillis= */ 10);
+    StreamMetadata marked =
+        getStream().withAttribute(new Retention(1000, 20, List.of(mark)), getVersion());
+    List<Origin> origins = List.of(new Origin("venue", new LogPosition(9, 6)));
+
+    assertThat(
+            MirrorTransitions.orderTruncation(state.getMetadata(), marked, origins, getVersion())
+                .getRetention())
+        .isEqualTo(new Retention(1000, 20, List.of()));
   }
 
   /** Offers term 1, and reports the peer's answer. */
