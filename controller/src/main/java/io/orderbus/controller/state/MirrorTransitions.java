@@ -187,8 +187,10 @@ final class MirrorTransitions {
     // A mark vouches for copies of pages, which the truncation can discard.
     Retention retention = stream.getRetention();
     return ordered
-        .withAttribute(new Retention(retention.maxAgeMillis(), retention.clockMillis(), List.of()), version)
-        .withAttribute(new Mirror(old.settingsVersion(), old.primaryZone(), skipCount, old.phase()), version);
+        .withAttribute(
+            new Retention(retention.maxAgeMillis(), retention.clockMillis(), List.of()), version)
+        .withAttribute(
+            new Mirror(old.settingsVersion(), old.primaryZone(), skipCount, old.phase()), version);
   }
 
   /**

@@ -1,12 +1,10 @@
 package io.orderbus.controller.state;
 
-import io.orderbus.protocol.metadata.StreamAttribute.Retention;
-import io.orderbus.protocol.metadata.Origin;
-import io.orderbus.protocol.log.LogPosition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orderbus.controller.state.Change.ApplyCommandInOrder;
 import io.orderbus.protocol.Address;
+import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.message.Command.CreateStream;
 import io.orderbus.protocol.message.Command.CreateStreamInOrder;
 import io.orderbus.protocol.message.Command.OperatorCommand;
@@ -23,9 +21,11 @@ import io.orderbus.protocol.metadata.ClusterTerm;
 import io.orderbus.protocol.metadata.ClusterTerm.ClusterRole;
 import io.orderbus.protocol.metadata.NodeInfo;
 import io.orderbus.protocol.metadata.NodeStatus;
+import io.orderbus.protocol.metadata.Origin;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.protocol.metadata.Snapshot;
 import io.orderbus.protocol.metadata.SnapshotUpload;
+import io.orderbus.protocol.metadata.StreamAttribute.Retention;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;

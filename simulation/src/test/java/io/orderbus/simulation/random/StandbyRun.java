@@ -33,7 +33,7 @@ final class StandbyRun {
   private final SimulatedCluster primary;
   private final Workload workload;
   private final Regions regions;
-  private final boolean hasRetention;
+  private final Optional<RetentionWorkload> retention;
   private final List<RecordingReader> standbyReaders = new ArrayList<>();
 
   private StandbyRun(long seed) {
@@ -42,10 +42,11 @@ final class StandbyRun {
     LOG.info("seed={}, {}", seed, primary.getConfig());
     primary.getNetwork().setHighWatermarkBytes(sampler.drawLogUniform(16 << 10, 256 << 10));
     workload = new Workload(primary, sampler);
-    hasRetention = sampler.drawBoolean(RETENTION_PROBABILITY);
-    if (hasRetention) {
-      new RetentionWorkload(primary, sampler, workload.getClients()).start();
-    }
+    retention =
+        sampler.drawBoolean(RETENTION_PROBABILITY)
+            ? Optional.of(new RetentionWorkload(primary, sampler, workload.getClients()))
+            : Optional.empty();
+    retention.ifPresent(RetentionWorkload::start);
     primary.runFor(Duration.ofNanos(sampler.drawNanos(10, 6000)));
     regions = new Regions(primary);
   }
@@ -87,8 +88,9 @@ final class StandbyRun {
     faults.correctAllClocks();
     promotion.ifPresentOrElse(PromotionCheck::verifyPromotion, this::verifyStandby);
     promotion.ifPresent(check -> check.verifyFence(faults));
-    // The checks of a retention follow one history, and the cut can expire in the old primary.
-    if (promotion.isPresent() && !hasRetention) {
+    if (promotion.isPresent()) {
+      // Those checks follow one history.
+      retention.ifPresent(RetentionWorkload::stopExpiryChecks);
       new FailbackCheck(regions, sampler).verifyFailback(faults);
     }
     return new RandomRun.Summary(

@@ -8,6 +8,7 @@ import io.orderbus.simulation.history.StreamHistory;
 import io.orderbus.simulation.standby.Regions;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
@@ -21,11 +22,13 @@ import org.slf4j.LoggerFactory;
 final class SwitchoverRun {
   private static final Logger LOG = LoggerFactory.getLogger(SwitchoverRun.class);
   private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final double EXPIRING_STREAM_PROBABILITY = 0.4;
 
   private final Sampler sampler;
   private final SimulatedCluster first;
   private final Regions regions;
   private final List<SimulatedCluster> clusters;
+  private Optional<ExpiringStream> expiringStream = Optional.empty();
   private boolean stopped;
 
   private SwitchoverRun(long seed) {
@@ -62,6 +65,9 @@ final class SwitchoverRun {
       requestSwitchovers(
           cluster.startClient(sampler.drawElement(SimulatedCluster.ZONES), List.of(cluster)));
     }
+    if (sampler.drawBoolean(EXPIRING_STREAM_PROBABILITY)) {
+      expiringStream = Optional.of(new ExpiringStream(regions, sampler));
+    }
     checkRoles();
     first.runFor(Duration.ofSeconds(sampler.drawInt(5, 12)));
 
@@ -70,6 +76,7 @@ final class SwitchoverRun {
     workload.stopProducerChanges();
     first.runFor(Duration.ofSeconds(sampler.drawInt(2, 5)));
     stopped = true;
+    expiringStream.ifPresent(ExpiringStream::stopChanges);
     workload.stopRequests();
     first.verifyHistories();
     faults.correctAllClocks();
@@ -102,6 +109,7 @@ final class SwitchoverRun {
             !roles.contains(ClusterRole.FENCED)
                 && !roles.stream().allMatch(ClusterRole.PRIMARY::equals),
             () -> "the clusters have roles=" + roles);
+    expiringStream.ifPresent(ExpiringStream::checkStarts);
     first.schedule(CHECK_INTERVAL_NANOS, this::checkRoles);
   }
 }
