@@ -15,6 +15,6 @@ With the copy, `BacklogReadTest.watermarkLagFallsBelow900MillisUnderLoad` missed
 a stream now listed every 250 ms instead of every 500. So the test had no slack, and up to 1 s of that time was the wait for a broker's next check of the bucket. Until its first verdict, a
 broker now repeats a failed check after 200 ms, and the twelve seeds need 2.77 to 4.11 s.
 
-**What remains.** A complete copy of the bucket that is made between the new generation and the marker's copy, two consecutive requests, can take the marker. The stream's next offload replaces it.
+**What remains.** A complete copy of the bucket that is made between the new generation and the marker's copy, two consecutive requests, can take the marker. The stream's next offload replaces it. For an idle stream, see a [later fix](new-copy-takes-watermark-marker.md).
 
 **Test.** `WatermarkMarkerTest.advancesNoWatermarkOnAMarkerThatOnlyACopyOfTheBucketHas`.
