@@ -88,6 +88,7 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
   private Phase phase = Phase.ACTIVE;
   private Cancellable recoveryRequest = Cancellable.NONE;
   private @Nullable Cancellable closeTimer;
+  private PendingCloses.@Nullable Close pendingClose;
   private boolean streamEnded;
   private long denialExpiryNanos;
 
@@ -403,6 +404,9 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
 
   /** Normally a session reports the outcomes and the end first, and that cancels the timer. */
   private void scheduleDetach(Result.ProducerInfo info) {
+    if (pendingClose != null) {
+      pendingClose.finish(/* hasEndedEpoch= */ true);
+    }
     recoveryRequest = eventLoop.schedule(OUTCOME_TIMEOUT_NANOS, () -> detachEpoch(info));
   }
 
@@ -551,18 +555,24 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
       finishClose();
       return;
     }
-    if (closeTimer == null) {
-      sessions.getPendingCloses().addClose();
-      closeTimer = eventLoop.schedule(CLOSE_GRACE_NANOS, this::handleCloseTimeout);
+    PendingCloses.Close close = pendingClose == null ? startCloseTimer() : pendingClose;
+    if (close.hasStarted()) {
+      endEpoch(/* writeTimedOut= */ false);
     }
-    endEpoch(/* writeTimedOut= */ false);
   }
 
-  private void handleCloseTimeout() {
-    long remainingNanos =
-        sessions.getPendingCloses().getRemainingNanos(eventLoop, CLOSE_GRACE_NANOS);
+  private PendingCloses.Close startCloseTimer() {
+    PendingCloses.Close close =
+        sessions.getPendingCloses().addClose(eventLoop, route.getStreamId(), this::advanceClose);
+    pendingClose = close;
+    closeTimer = eventLoop.schedule(CLOSE_GRACE_NANOS, () -> handleCloseTimeout(close));
+    return close;
+  }
+
+  private void handleCloseTimeout(PendingCloses.Close close) {
+    long remainingNanos = close.getRemainingNanos(CLOSE_GRACE_NANOS);
     if (remainingNanos > 0) {
-      closeTimer = eventLoop.schedule(remainingNanos, this::handleCloseTimeout);
+      closeTimer = eventLoop.schedule(remainingNanos, () -> handleCloseTimeout(close));
     } else {
       finishClose();
     }
@@ -571,9 +581,9 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
   private void finishClose() {
     if (closeTimer != null) {
       closeTimer.cancel();
-      sessions
-          .getPendingCloses()
-          .removeClose(eventLoop, /* hasEndedEpoch= */ phase != Phase.ENDING);
+    }
+    if (pendingClose != null) {
+      pendingClose.finish(/* hasEndedEpoch= */ phase != Phase.ACTIVE && phase != Phase.ENDING);
     }
     phase = Phase.CLOSED;
     leaveEpoch();
