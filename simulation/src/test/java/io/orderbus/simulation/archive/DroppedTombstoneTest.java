@@ -91,7 +91,7 @@ final class DroppedTombstoneTest {
             .orElseThrow();
     ArchiveCluster restored = venue.restoreAs("new", GapPolicy.FAIL);
     restored.createStream(STREAM);
-    assertThat(restored.getMetadata().streamId()).isEqualTo(lastId + 1);
+    assertThat(restored.getMetadata().streamId()).isEqualTo(lastId + 1_000_001);
   }
 
   /** The tombstone with the last offload is never dropped. */

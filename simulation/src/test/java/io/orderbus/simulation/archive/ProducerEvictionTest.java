@@ -94,10 +94,13 @@ class ProducerEvictionTest {
 
     assertThat(venue.listKeys()).allMatch(key -> key.start().offset() == 23);
     assertThat(venue.verifyBucket().getFirst().problems()).isEmpty();
-    for (ArchiveCluster cluster : List.of(venue, venue.restoreAs("new", GapPolicy.FAIL))) {
+    ArchiveCluster restored = venue.restoreAs("new", GapPolicy.FAIL);
+    assertThat(queryOutcome(venue, 4)).isInstanceOf(AppendResult.Rejected.class);
+    assertThatThrownBy(() -> queryOutcome(restored, 4))
+        .hasMessageContaining("may have been committed");
+    for (ArchiveCluster cluster : List.of(venue, restored)) {
       assertThat(cluster.getExpiryMessage(() -> queryOutcome(cluster, 3)))
           .startsWith("the write was committed");
-      assertThat(queryOutcome(cluster, 4)).isInstanceOf(AppendResult.Rejected.class);
       assertGatewayReopensAt(cluster, 3, 2);
     }
   }
