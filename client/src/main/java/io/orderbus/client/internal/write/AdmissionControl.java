@@ -200,7 +200,7 @@ public final class AdmissionControl {
     boolean isNearLimit =
         surging
             ? queueDelayNanos >= writeTimeoutNanos / 10 && backlogBytes > countDrainableBytes(0.25)
-            : queueDelayNanos >= writeTimeoutNanos / 5 && backlogBytes > countDrainableBytes(0.6);
+            : queueDelayNanos >= writeTimeoutNanos / 5 && backlogBytes > countFairBytes(0.6);
     // All producers behind one queue see the same delay, so none of them stays without a limit.
     return (isNearLimit || queueDelayNanos >= writeTimeoutNanos / (surging ? 3 : 2))
         && backlogBytes >= shareRate * ageNanos;
@@ -222,6 +222,14 @@ public final class AdmissionControl {
   private boolean hasOverloadEnded(long nowNanos, long backlogBytes) {
     boolean isIdle = backlogBytes == 0 && nowNanos - lastAckNanos >= writeTimeoutNanos / 10;
     return isIdle || nowNanos - limitUsedNanos >= writeTimeoutNanos;
+  }
+
+  /** A commit rate far above the share falls to it as soon as the other producers queue too. */
+  private long countFairBytes(double timeoutFraction) {
+    long drainableBytes = countDrainableBytes(timeoutFraction);
+    return shareRate == 0
+        ? drainableBytes
+        : Math.min(drainableBytes, (long) (2 * shareRate * timeoutFraction * writeTimeoutNanos));
   }
 
   private long countDrainableBytes(double timeoutFraction) {
