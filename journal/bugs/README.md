@@ -6,6 +6,7 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 
 - [An outage rejected writes as `OVERLOADED`](history-outage-reported-as-overload.md)
 - [The producer of a hung application opened a new epoch](history-hung-application-reopens.md)
+- [The hottest producer's limit started late](hottest-producer-limited-late.md)
 - [Ordinary stalls renewed the overload limit forever](stalls-renew-overload-limit.md)
 - [An attach above the last sequence suppressed acknowledgements](attach-ahead-suppresses-acks.md)
 - [A listener that blocks hangs its client (open)](blocked-listener-hangs-client.md)
@@ -206,6 +207,7 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 
 ## Controllers, metadata and failover
 
+- [A late relay added a copy to a congested uplink (partly open)](late-relay-congests-uplink.md)
 - [Older metadata made two primaries, or hid the only one](older-metadata-makes-two-primaries.md)
 - [A primary without a controller quorum neither prevented a promotion nor yielded to it](promotion-ignores-running-primary.md)
 - [A lost write was reported as rejected](lost-write-reported-as-rejected.md)

@@ -116,6 +116,26 @@ final class EnsembleWatch {
         .anyMatch(member -> isRelay(member) && getTarget(member).isReachableAs(member));
   }
 
+  /** Returns the {@link Target#getMessageCount} of the relay, or 0 without one. */
+  long countRelayMessages() {
+    for (Member member : segment.ensemble()) {
+      if (isRelay(member)) {
+        return getTarget(member).getMessageCount();
+      }
+    }
+    return 0;
+  }
+
+  /** Returns the round-trip time to a relay in this zone, or 0. Another shares the owner's path. */
+  long findLocalRelayDelayNanos() {
+    for (Member member : segment.ensemble()) {
+      if (isLocal(member)) {
+        return getTarget(member).getPathDelayNanos();
+      }
+    }
+    return 0;
+  }
+
   /** Subscribes again. A target forgets a subscription when its connection closes. */
   void handleTargetConnect(Target target) {
     segment.ensemble().stream()

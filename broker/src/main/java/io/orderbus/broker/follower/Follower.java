@@ -327,6 +327,23 @@ public final class Follower implements StreamRole {
     }
 
     @Override
+    public long countRelayMessages() {
+      return watch == null ? 0 : watch.countRelayMessages();
+    }
+
+    @Override
+    public long getLocalRelayDelayNanos() {
+      return watch == null ? 0 : watch.findLocalRelayDelayNanos();
+    }
+
+    @Override
+    public boolean isOwnerLoaded() {
+      return owner != null
+          && owner.getMonitor().getPathStatus().sentBytesPerSecond()
+              >= stream.broker().tuning().forwardingBytesPerSecond();
+    }
+
+    @Override
     public boolean isOwnerSaturated() {
       return owner != null && owner.getMonitor().getPathStatus().loopSaturated();
     }

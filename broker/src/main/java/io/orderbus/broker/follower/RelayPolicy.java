@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>While the loop of either broker is saturated, that loop is the likely cause of a delay, and a
  * second copy would add to its load. The follower then gives up only a relay that has failed.
+ *
+ * <p>The same holds for a loaded owner's entries that are late before they reach the relay. The
+ * likely cause is then the owner's uplink, which a second copy would take too.
  */
 final class RelayPolicy {
   /** What the follower knows about the two sources. */
@@ -33,6 +36,15 @@ final class RelayPolicy {
 
     /** Returns whether the owner has reported that its loop is saturated. */
     boolean isOwnerSaturated();
+
+    /** Returns whether the owner sends so much that further copies can fill its uplink. */
+    boolean isOwnerLoaded();
+
+    /** Returns a number that changes with each message from the relay, for any stream. */
+    long countRelayMessages();
+
+    /** Returns the round-trip time to the relay if it is in the follower's zone, or else 0. */
+    long getLocalRelayDelayNanos();
   }
 
   // How long the relay may deliver nothing, while an entry that another zone has synced is missing.
@@ -70,6 +82,9 @@ final class RelayPolicy {
   private long sampleNanos;
   private @Nullable Cancellable relayTimer;
 
+  /** The value of {@link Sources#countRelayMessages} at the start of {@code relayTimer}. */
+  private long relayMessageCount;
+
   /** Starts with the owner as the source. */
   RelayPolicy(StreamContext stream, Sources sources, Runnable onChange) {
     this.sources = sources;
@@ -105,6 +120,7 @@ final class RelayPolicy {
       switchToOwner();
     } else if (index > quorumIndex
         || isEitherBrokerSaturated()
+        || isDelayUpstream()
         || (endsSample
             && nowNanos - sampleNanos
                 <= getLatencyNanos() + LOOP_DELAYS_PER_BACKLOG * loopMonitor.getDelayNanos())) {
@@ -151,12 +167,17 @@ final class RelayPolicy {
     return loopMonitor.isSaturated() || sources.isOwnerSaturated();
   }
 
+  private boolean isDelayUpstream() {
+    return sources.isOwnerLoaded() && sources.getLocalRelayDelayNanos() < MIN_TIMEOUT_NANOS;
+  }
+
   /** {@code waitedNanos} is the sum of the earlier timeouts, so it omits this loop's own pauses. */
   private void startRelayTimer(long missingIndex, long waitedNanos) {
     long timeoutNanos =
         Math.min(
             Math.max(LATENCIES_PER_TIMEOUT * getLatencyNanos(), MIN_TIMEOUT_NANOS),
             maxTimeoutNanos - waitedNanos);
+    relayMessageCount = sources.countRelayMessages();
     relayTimer =
         eventLoop.schedule(
             timeoutNanos, () -> checkRelay(missingIndex, waitedNanos + timeoutNanos));
@@ -164,9 +185,12 @@ final class RelayPolicy {
 
   private void checkRelay(long missingIndex, long waitedNanos) {
     relayTimer = null;
+    boolean isRelayRunning = sources.countRelayMessages() != relayMessageCount;
     if (missingIndex <= log.getLastIndex()) {
       expectIndex(knownIndex);
-    } else if (waitedNanos < maxTimeoutNanos && isEitherBrokerSaturated() && sources.hasRelay()) {
+    } else if (waitedNanos < maxTimeoutNanos
+        && sources.hasRelay()
+        && (isEitherBrokerSaturated() || (isRelayRunning && isDelayUpstream()))) {
       startRelayTimer(missingIndex, waitedNanos);
     } else {
       disableRelay();

@@ -74,6 +74,7 @@ public final class Target {
   private long probeStartNanos;
   private long probeLatencyNanos;
   private int connectionCount;
+  private long messageCount;
   private long creditBytes;
   private long freeBytes;
   private long uptimeMillis;
@@ -277,6 +278,11 @@ public final class Target {
         probeLatencyNanos, health.isProbing() ? eventLoop.getTimeNanos() - probeStartNanos : 0);
   }
 
+  /** Returns the number of notices and relayed entries, which grows while the target runs. */
+  public long getMessageCount() {
+    return messageCount;
+  }
+
   /** Returns the round-trip time of the link, to which a slow disk adds nothing. */
   public long getPathDelayNanos() {
     return link.getMeter().getRoundTripNanos();
@@ -411,6 +417,7 @@ public final class Target {
 
     @Override
     public void handleMessage(Message message) {
+      messageCount++;
       switch (message) {
         case Synced(int streamId, long segmentId, long syncedIndex) -> {
           health.recordProgress();

@@ -201,6 +201,33 @@ final class RelayTest {
     venue.cluster.verifyHistories();
   }
 
+  @Test
+  void sendsNoSecondCopyOfLoadedOwnersEntriesThatReachTheRelayLate() {
+    startLoadedCluster();
+    String ownerZone = venue.getOwner().getZone();
+    venue.network.addDelay(
+        host -> host.getZone().equals(ownerZone), target::equals, ofMillis(40)::toNanos);
+    venue.runFor(ofMillis(500));
+    AtomicInteger replicateCount =
+        venue.messages.countMessages(venue.getOwner()::equals, Replicate.class::isInstance);
+
+    venue.runFor(ofSeconds(1));
+
+    assertThat(replicateCount).hasValue(0);
+    venue.cluster.verifyHistories();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"KILL", "PAUSE", "CUT_FROM_FOLLOWER"})
+  void leavesSilentRelayOfLoadedOwnerAtOnce(TargetFault fault) {
+    startLoadedCluster();
+    Duration limit = measureMaxLatency(ofMillis(600)).plus(EXTRA_LATENCY_LIMIT);
+
+    injectFault(fault);
+
+    assertThat(measureMaxLatency(ofMillis(1500))).isLessThan(limit);
+  }
+
   /** The delay exceeds the relay's timeout, and its limit on lateness. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -307,6 +334,12 @@ final class RelayTest {
     target = venue.getTarget(zone);
     reader = venue.getClient(zone).openReader(venue.stream, venue.stream.getKnownEndOffset());
     reader.setPollRate(ofMillis(1), Integer.MAX_VALUE);
+  }
+
+  /** The owner counts as loaded at any rate. */
+  private void startLoadedCluster() {
+    startCluster(FULL_SIZE_WAL.withTuning(FULL_SIZE_WAL.tuning().withForwardingFrom(0)));
+    startLoad(Load.BUSY);
   }
 
   private void startLoad(Load load) {
