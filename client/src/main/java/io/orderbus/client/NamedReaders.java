@@ -1,5 +1,6 @@
 package io.orderbus.client;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -35,15 +36,16 @@ public interface NamedReaders {
 
   /**
    * The same, but only if the name is still as {@link #listReaders} has shown it, or still absent.
-   * Returns whether it was. So a delayed change cannot replace a later one.
+   * So a delayed change cannot replace a later one. Returns the new {@link NamedReader#commitTime},
+   * or empty if the name was not as {@code expected}.
    */
-  boolean compareAndSetPosition(
+  Optional<Instant> compareAndSetPosition(
       String streamName,
       String readerName,
       Optional<NamedReader> expected,
       ReaderPosition position);
 
-  CompletableFuture<Boolean> compareAndSetPositionAsync(
+  CompletableFuture<Optional<Instant>> compareAndSetPositionAsync(
       String streamName,
       String readerName,
       Optional<NamedReader> expected,

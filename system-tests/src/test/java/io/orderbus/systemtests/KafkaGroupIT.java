@@ -47,6 +47,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A Kafka consumer's offset is used only in the history in which it was read. */
 class KafkaGroupIT {
@@ -131,7 +132,7 @@ class KafkaGroupIT {
   @Test
   void overtakenCommitChangesNothing() throws IOException {
     createTopic("overtaken", 100);
-    for (long newerOffset : List.of(90L, 0L)) {
+    for (long newerOffset : List.of(90L, 0L, 15L, 10L)) {
       try (var connection = new KafkaConnection(port)) {
         assertThat(commitOffset(connection, "copy", "overtaken", 10)).isEqualTo(Errors.NONE);
         client.getNamedReaders().setPosition("overtaken", "copy", newerOffset);
@@ -142,6 +143,36 @@ class KafkaGroupIT {
             .extracting(NamedReader::offset)
             .containsExactly(newerOffset);
       }
+    }
+  }
+
+  @Test
+  void overtakenCommitDoesNotRestoreADeletedGroup() throws IOException {
+    createTopic("deleted", 100);
+    try (var connection = new KafkaConnection(port)) {
+      assertThat(commitOffset(connection, "copy", "deleted", 10)).isEqualTo(Errors.NONE);
+      client.getNamedReaders().deleteReader("deleted", "copy");
+
+      assertThatThrownBy(() -> commitOffset(connection, "copy", "deleted", 20))
+          .isInstanceOf(IOException.class);
+      assertThat(client.getNamedReaders().listReaders("deleted")).isEmpty();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Neither the request nor a new connection states the position's history",
+      withExceptions = AssertionError.class)
+  void newConnectionWithoutEpochsDetectsARecreatedStream() throws IOException {
+    createTopic("reconnected", 10);
+    try (var connection = new KafkaConnection(port)) {
+      fetchRecords(connection, "reconnected", 10);
+    }
+    recreateTopic("reconnected", 30);
+
+    try (var connection = new KafkaConnection(port)) {
+      assertThat(fetchRecords(connection, "reconnected", 10).errorCode())
+          .isEqualTo(Errors.OFFSET_OUT_OF_RANGE.code());
     }
   }
 

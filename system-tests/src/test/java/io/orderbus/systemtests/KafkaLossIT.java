@@ -13,6 +13,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.LongStream;
+import org.apache.kafka.clients.consumer.CommitFailedException;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
@@ -35,12 +39,19 @@ class KafkaLossIT {
         OrderbusClient client =
             cluster.createClientBuilder().requestTimeout(KafkaEndpoint.TIMEOUT).build();
         var _ = new KafkaEndpoint(port, "--local=" + directory);
-        var consumer = KafkaEndpoint.createConsumer("127.0.0.1:" + port, settings)) {
+        var consumer = KafkaEndpoint.createConsumer("127.0.0.1:" + port, settings);
+        var idleMember = createMember(port, "idle");
+        var advancedMember = createMember(port, "advanced")) {
       client.getAdmin().createStream("orders");
       appendRecords(cluster, 10);
       consumer.assign(List.of(ORDERS));
       consumer.seek(ORDERS, 0);
       consumer.commitSync();
+      for (var member : List.of(idleMember, advancedMember)) {
+        member.subscribe(List.of("orders"));
+        assertThat(KafkaEndpoint.pollRecords(member, 10)).hasSize(10);
+        commitWithoutEpoch(member, 10);
+      }
       appendRecords(cluster, 1);
       await()
           .atMost(KafkaEndpoint.TIMEOUT)
@@ -48,6 +59,8 @@ class KafkaLossIT {
       cluster.killNodes("s3");
       appendRecords(cluster, 9);
       assertThat(KafkaEndpoint.pollRecords(consumer, 20)).hasSize(20);
+      assertThat(KafkaEndpoint.pollRecords(advancedMember, 10)).hasSize(10);
+      commitWithoutEpoch(advancedMember, 20);
 
       Optional<Integer> lostEpoch = consumer.committed(Set.of(ORDERS)).get(ORDERS).leaderEpoch();
       assertThat(lostEpoch).isPresent();
@@ -92,7 +105,41 @@ class KafkaLossIT {
           .isInstanceOf(KafkaException.class);
       client.getNamedReaders().setPosition("orders", "copy", 11);
       assertThat(consumer.committed(Set.of(ORDERS)).get(ORDERS).offset()).isEqualTo(11);
+
+      assertMemberRecovers(idleMember, 10);
+      assertMemberRecovers(advancedMember, 20);
     }
+  }
+
+  /** The member's last commit that has survived the loss is that of offset 10. */
+  private static void assertMemberRecovers(KafkaConsumer<String, String> member, long offset) {
+    assertThatThrownBy(() -> commitWithoutEpoch(member, offset))
+        .isInstanceOf(CommitFailedException.class);
+    assertThat(KafkaEndpoint.pollRecords(member, 31))
+        .extracting(ConsumerRecord::offset)
+        .isEqualTo(LongStream.range(10, 41).boxed().toList());
+    commitWithoutEpoch(member, 41);
+    assertThat(member.committed(Set.of(ORDERS)).get(ORDERS).offset()).isEqualTo(41);
+  }
+
+  private static KafkaConsumer<String, String> createMember(int port, String groupId) {
+    return KafkaEndpoint.createConsumer(
+        "127.0.0.1:" + port,
+        Map.of(
+            "auto.offset.reset",
+            "earliest",
+            "group.id",
+            groupId,
+            "enable.auto.commit",
+            false,
+            "session.timeout.ms",
+            600_000,
+            "max.poll.interval.ms",
+            600_000));
+  }
+
+  private static void commitWithoutEpoch(KafkaConsumer<String, String> member, long offset) {
+    member.commitSync(Map.of(ORDERS, new OffsetAndMetadata(offset)));
   }
 
   private static void appendRecords(LocalCluster cluster, int recordCount) throws IOException {

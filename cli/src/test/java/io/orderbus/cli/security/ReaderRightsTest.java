@@ -25,6 +25,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.slf4j.LoggerFactory;
 
 /** Who may list and change named readers. Each test has its own names. */
@@ -40,7 +41,7 @@ class ReaderRightsTest {
   static void startCluster() throws IOException {
     TestDeployment deployment = TestDeployment.create(directory, "venue");
     deployment.runSuccessfully("certificate issue copy other --read orders");
-    deployment.runSuccessfully("certificate issue kafka-1 kafka-2 --read * --monitor");
+    deployment.runSuccessfully("certificate issue kafka-1 kafka-2 dashboard --read * --monitor");
     deployment.runSuccessfully("certificate issue desk --administer bonds");
     deployment.runSuccessfully("certificate issue gateway --append orders/gateway");
     cluster = new TlsCluster(deployment);
@@ -111,6 +112,31 @@ class ReaderRightsTest {
         () -> getReaders("kafka-1").forKafkaClient("other").setPosition(STREAM, "group", 9));
     assertDenied(() -> getReaders("other").forKafkaClient("copy").setPosition(STREAM, "group", 9));
     assertThat(openReader("copy", "group").getNextOffset()).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A name that an administrator creates belongs to the first client that opens it",
+      withExceptions = AssertionError.class)
+  void keepsOtherClientsFromTakingANameWithoutAnOwner() {
+    getReaders("admin").setPosition(STREAM, "unowned", 3);
+
+    assertDenied(
+        () -> {
+          openReader("other", "unowned").close();
+          getReaders("other").deleteReader(STREAM, "unowned");
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No right distinguishes an endpoint from a client with read and monitor",
+      withExceptions = AssertionError.class)
+  void keepsAMonitoringClientFromChangingAGroup() {
+    getReaders("kafka-1").forKafkaClient("copy").setPosition(STREAM, "monitored", 1);
+
+    assertDenied(
+        () -> getReaders("dashboard").forKafkaClient("copy").setPosition(STREAM, "monitored", 9));
   }
 
   @Test

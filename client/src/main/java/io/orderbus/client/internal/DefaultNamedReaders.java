@@ -5,6 +5,7 @@ import io.orderbus.client.NamedReaders;
 import io.orderbus.client.ReaderPosition;
 import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.message.ReaderCaller;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -69,7 +70,7 @@ final class DefaultNamedReaders implements NamedReaders {
   }
 
   @Override
-  public boolean compareAndSetPosition(
+  public Optional<Instant> compareAndSetPosition(
       String streamName,
       String readerName,
       Optional<NamedReader> expected,
@@ -79,7 +80,7 @@ final class DefaultNamedReaders implements NamedReaders {
   }
 
   @Override
-  public CompletableFuture<Boolean> compareAndSetPositionAsync(
+  public CompletableFuture<Optional<Instant>> compareAndSetPositionAsync(
       String streamName,
       String readerName,
       Optional<NamedReader> expected,

@@ -103,26 +103,29 @@ final class NamedReaderRequests {
 
   /** It repeats the claim only if {@link RetriedRequest} has ruled out all earlier attempts. */
   void setPosition(ReaderPosition position, Runnable onDone) {
-    setPositionIf(row -> true, position, onDone, () -> setPosition(position, onDone));
+    setPositionIf(
+        row -> true, position, claimed -> onDone.run(), () -> setPosition(position, onDone));
   }
 
-  /** Passes on whether the row was as {@code expected}. Each change sets its commit time. */
+  /** Passes on the new commit time, which each change sets, if the row was as {@code expected}. */
   void compareAndSetPosition(
-      Optional<NamedReader> expected, ReaderPosition position, Consumer<Boolean> callback) {
+      Optional<NamedReader> expected,
+      ReaderPosition position,
+      Consumer<Optional<Instant>> callback) {
     setPositionIf(
         row ->
             row.map(NamedReaderState::offset).equals(expected.map(NamedReader::offset))
                 && row.map(NamedReaderRequests::getCommitTime)
                     .equals(expected.map(NamedReader::commitTime)),
         position,
-        () -> callback.accept(true),
-        () -> callback.accept(false));
+        claimed -> callback.accept(Optional.of(getCommitTime(claimed))),
+        () -> callback.accept(Optional.empty()));
   }
 
   private void setPositionIf(
       Predicate<Optional<NamedReaderState>> condition,
       ReaderPosition position,
-      Runnable onDone,
+      Consumer<NamedReaderState> onDone,
       Runnable onConflict) {
     ReaderPosition current = createPosition(position.offset());
     if (!position.withOffset(position.offset()).equals(current)) {
@@ -144,7 +147,7 @@ final class NamedReaderRequests {
               position.startMicros(),
               /* isFromPosition= */ true,
               /* replacesPosition= */ true,
-              claimed -> onDone.run(),
+              onDone,
               onConflict);
         });
   }

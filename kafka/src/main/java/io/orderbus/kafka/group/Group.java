@@ -73,6 +73,9 @@ final class Group {
   /** The first is the leader. */
   private final LinkedHashMap<String, Member> members = new LinkedHashMap<>();
 
+  /** Whether a member had to join again because the history of a topic changed while it ran. */
+  private boolean isRecovering;
+
   private State state = State.STABLE;
   private int generation;
   private long phaseStartMillis;
@@ -154,6 +157,14 @@ final class Group {
       recordContact(memberId, memberGeneration, nowMillis);
       checkNotIn(State.SYNCING);
     }
+  }
+
+  void startRecovery() {
+    isRecovering = true;
+  }
+
+  boolean isRecovering() {
+    return isRecovering;
   }
 
   void removeMember(String memberId, long nowMillis) {

@@ -147,6 +147,16 @@ public final class GroupCoordinator {
         .checkCommit(request.memberId(), request.generationIdOrMemberEpoch(), getTimeMillis());
   }
 
+  /** Lets the group fetch offsets from before a loss, for as long as it has members. */
+  synchronized void startRecovery(String groupId) {
+    getGroup(groupId).startRecovery();
+  }
+
+  synchronized boolean isRecovering(String groupId) {
+    Group group = groups.get(groupId);
+    return group != null && group.isRecovering();
+  }
+
   /** Throws a {@link RequestException} unless {@code groupId} can name a reader. */
   static void checkGroupId(String groupId) {
     try {

@@ -13,8 +13,10 @@ import io.orderbus.kafka.request.RequestException;
 import io.orderbus.kafka.topic.LeaderEpochs;
 import io.orderbus.node.access.Permission.Action;
 import io.orderbus.protocol.Limits;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
@@ -116,9 +118,13 @@ public final class GroupOffsetHandler {
       Optional<NamedReader> row = findRow(client.getNamedReaders().listReaders(topic), groupId);
       Optional<KnownOffset> known = session.findOffset(groupId, topic);
       checkHistory(request, topic, partition, history, known, row);
-      checkNotOvertaken(topic, known, row, offset);
-      storePosition(caller, groupId, topic, row, history.start().withOffset(offset));
-      session.recordOffset(topic, new KnownOffset(groupId, LeaderEpochs.getEpoch(history), offset));
+      known.ifPresent(found -> checkNotOvertaken(topic, history, found, row));
+      Instant commitTime =
+          storePosition(caller, groupId, topic, row, history.start().withOffset(offset));
+      session.recordOffset(
+          topic,
+          new KnownOffset(
+              groupId, LeaderEpochs.getEpoch(history), offset, Optional.of(commitTime)));
       return response;
     } catch (OrderbusException | RequestException e) {
       return response.setErrorCode(reportFailure(caller, e));
@@ -130,20 +136,30 @@ public final class GroupOffsetHandler {
    * moves the group. No error code would stop the commits behind it, so this ends the connection. A
    * client that still waits repeats the commit on a new one.
    */
-  private static void checkNotOvertaken(
-      String topic, Optional<KnownOffset> known, Optional<NamedReader> row, long offset) {
-    if (known.isEmpty() || row.isEmpty() || row.get().stale()) {
+  private void checkNotOvertaken(
+      String topic, StreamHistory history, KnownOffset known, Optional<NamedReader> row) {
+    int leaderEpoch = LeaderEpochs.getEpoch(history);
+    // A loss can remove the row or restore an earlier one, but that one is then stale.
+    boolean isUnchanged =
+        known.leaderEpoch() == leaderEpoch
+            ? row.map(NamedReader::commitTime).equals(known.commitTime())
+                && row.stream().allMatch(found -> found.stale() || found.offset() == known.offset())
+            : row.stream().allMatch(NamedReader::stale);
+    if (isUnchanged) {
       return;
     }
-    long storedOffset = row.get().offset();
-    if (storedOffset != known.get().offset()
-        && (storedOffset < known.get().offset() || storedOffset > offset)) {
-      throw createOvertakenFailure(row.get().name(), topic);
+    // If the listing has waited for a loss, the repeat needs this connection's earlier epoch.
+    if (LeaderEpochs.getEpoch(LeaderEpochs.checkSettled(client.getStreamHistory(topic)))
+        != leaderEpoch) {
+      throw new OrderbusException(
+          OrderbusException.Code.DATA_LOST,
+          "the history of %s has changed during the commit".formatted(topic));
     }
+    throw createOvertakenFailure(known.groupId(), topic);
   }
 
   /** A commit would hide from the next consumer that its records were lost. */
-  private static void checkHistory(
+  private void checkHistory(
       OffsetCommitRequestData request,
       String topic,
       OffsetCommitRequestPartition partition,
@@ -155,8 +171,11 @@ public final class GroupOffsetHandler {
       maxOffset =
           LeaderEpochs.findTruncationOffset(history, partition.committedLeaderEpoch())
               .orElse(maxOffset);
-    } else if (row.filter(NamedReader::stale).isPresent() || hasOtherEpoch(known, history)) {
+    } else if (known.isPresent()
+        ? hasOtherEpoch(known, history)
+        : row.filter(NamedReader::stale).isPresent()) {
       // A member then joins again, and fetches its offsets.
+      coordinator.startRecovery(request.groupId());
       throw new RequestException(
           request.memberId().isEmpty() ? Errors.OFFSET_OUT_OF_RANGE : Errors.ILLEGAL_GENERATION,
           "offset %d of %s has no leader epoch, and may be from before a loss or a deletion"
@@ -170,22 +189,21 @@ public final class GroupOffsetHandler {
     }
   }
 
-  private void storePosition(
+  /** Returns the row's new commit time. */
+  private Instant storePosition(
       Caller caller,
       String groupId,
       String topic,
       Optional<NamedReader> row,
       ReaderPosition position) {
     NamedReaders readers = client.getNamedReaders().forKafkaClient(caller.name());
-    Runnable store =
-        () -> {
-          if (!readers.compareAndSetPosition(topic, groupId, row, position)) {
-            throw createOvertakenFailure(groupId, topic);
-          }
-        };
+    Supplier<Instant> store =
+        () ->
+            readers
+                .compareAndSetPosition(topic, groupId, row, position)
+                .orElseThrow(() -> createOvertakenFailure(groupId, topic));
     if (row.isPresent()) {
-      store.run();
-      return;
+      return store.get();
     }
     synchronized (creationLocks[Math.floorMod(topic.hashCode(), creationLocks.length)]) {
       if (readers.listReaders(topic).size() >= MAX_READER_COUNT_FOR_NEW_GROUP) {
@@ -194,7 +212,7 @@ public final class GroupOffsetHandler {
             "%s has %d named readers, and the rest is kept for others than groups; delete one with: orderbus reader delete"
                 .formatted(topic, MAX_READER_COUNT_FOR_NEW_GROUP));
       }
-      store.run();
+      return store.get();
     }
   }
 
@@ -230,22 +248,24 @@ public final class GroupOffsetHandler {
       StreamHistory history = LeaderEpochs.checkSettled(client.getStreamHistory(topic));
       int leaderEpoch = LeaderEpochs.getEpoch(history);
       Optional<NamedReader> row = findRow(client.getNamedReaders().listReaders(topic), groupId);
-      if (row.isPresent() && row.get().stale()) {
+      if (row.isPresent() && row.get().stale() && !coordinator.isRecovering(groupId)) {
         throw new RequestException(
             Errors.OFFSET_OUT_OF_RANGE,
             "the offset of group %s precedes a loss in %s; choose one with: orderbus reader set"
                 .formatted(groupId, topic));
       }
+      Optional<KnownOffset> known = session.findOffset(groupId, topic);
       long startOffset = history.start().offset();
       // A lost name looks like a new one, and auto.offset.reset=latest would skip its records.
       boolean mayHaveLostName =
           history.resumedOffsets().stream().anyMatch(offset -> offset >= startOffset)
-              || hasOtherEpoch(session.findOffset(groupId, topic), history);
-      long storedOffset = row.map(NamedReader::offset).orElse(NO_OFFSET);
-      session.recordOffset(topic, new KnownOffset(groupId, leaderEpoch, storedOffset));
+              || hasOtherEpoch(known, history);
+      long offset = row.map(found -> computeValidOffset(history, known, found)).orElse(NO_OFFSET);
+      session.recordOffset(
+          topic, new KnownOffset(groupId, leaderEpoch, offset, row.map(NamedReader::commitTime)));
       if (row.isPresent() || (mayHaveLostName && request.topics() != null)) {
         response
-            .setCommittedOffset(row.isPresent() ? storedOffset : startOffset)
+            .setCommittedOffset(row.isPresent() ? offset : startOffset)
             .setCommittedLeaderEpoch(leaderEpoch);
       }
       return response;
@@ -255,6 +275,26 @@ public final class GroupOffsetHandler {
               && failure.getCode() == OrderbusException.Code.STREAM_NOT_FOUND;
       return isMissing ? response : response.setErrorCode(reportFailure(caller, e));
     }
+  }
+
+  /** Returns the offset of {@code row}, or for a stale one an offset that skips no record. */
+  private static long computeValidOffset(
+      StreamHistory history, Optional<KnownOffset> known, NamedReader row) {
+    if (!row.stale()) {
+      return row.offset();
+    }
+    // The row does not state its generation. Without a known offset, it can precede every loss.
+    long maxOffset =
+        known
+            .filter(found -> found.offset() != NO_OFFSET)
+            .map(
+                found ->
+                    Math.min(
+                        found.offset(),
+                        LeaderEpochs.findTruncationOffset(history, found.leaderEpoch())
+                            .orElse(Long.MAX_VALUE)))
+            .orElseGet(() -> history.resumedOffsets().stream().min(Long::compare).orElse(0L));
+    return Math.min(row.offset(), Math.max(maxOffset, history.start().offset()));
   }
 
   private List<OffsetFetchRequestTopic> listReadableTopics(Caller caller) {

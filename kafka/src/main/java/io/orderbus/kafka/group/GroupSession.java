@@ -1,5 +1,6 @@
 package io.orderbus.kafka.group;
 
+import java.time.Instant;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -12,9 +13,10 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class GroupSession {
   /**
    * @param leaderEpoch that of the topic at the time
-   * @param offset the stored one, or -1 if the group had none
+   * @param offset the group's in {@code leaderEpoch}, or -1 if the group had none
+   * @param commitTime that of the group's row, which each change sets, or empty if it had no row
    */
-  record KnownOffset(String groupId, int leaderEpoch, long offset) {}
+  record KnownOffset(String groupId, int leaderEpoch, long offset, Optional<Instant> commitTime) {}
 
   private final Map<String, KnownOffset> offsetsByTopic = new ConcurrentHashMap<>();
 

@@ -29,6 +29,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A stream continues at offset 10, after a loss of the entries that created a reader's name. */
 final class LostReaderNameTest {
@@ -84,6 +85,20 @@ final class LostReaderNameTest {
                 openReader(survivor, future, "future")))
         .extracting(StreamReader::getNextOffset)
         .containsExactly(20L, 25L, 25L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A re-created stream has no record of the deleted one's names",
+      withExceptions = AssertionError.class)
+  void failsAnOpenThatWouldSkipRecordsOfARecreatedStream() {
+    commitLostRecords();
+    venue.waitForResult(venue.client.getAdmin().deleteStreamAsync(STREAM));
+    venue.createStream(STREAM);
+    venue.appendRecords(venue.openProducer("gateway"), 5);
+
+    assertThatThrownBy(() -> openReader(venue, ReaderOptions.fromEnd(), NAME))
+        .isInstanceOf(OrderbusException.class);
   }
 
   /** The client of a running instance need not have learned of the loss. */
