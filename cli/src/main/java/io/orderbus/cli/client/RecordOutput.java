@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /** The buffered output of {@code consume}, which must be durable before a position passes it. */
 final class RecordOutput extends BufferedOutputStream {
@@ -22,6 +23,9 @@ final class RecordOutput extends BufferedOutputStream {
 
   private final Sync sync;
   private boolean hasUnsyncedBytes;
+
+  /** Linux reports a failed writeback once, so a later sync can succeed without those bytes. */
+  private @Nullable IOException syncFailure;
 
   RecordOutput(OutputStream destination, Sync sync) {
     super(destination, BUFFER_BYTES);
@@ -51,16 +55,19 @@ final class RecordOutput extends BufferedOutputStream {
     return count >= FLUSH_BYTES;
   }
 
-  /** Flushes and syncs all that was written. */
+  /** Flushes and syncs all that was written. After one failure, it always throws. */
   void syncBytes() throws IOException {
-    if (hasUnsyncedBytes) {
+    if (hasUnsyncedBytes && syncFailure == null) {
       try {
         flush();
         sync.run();
+        hasUnsyncedBytes = false;
       } catch (IOException e) {
-        throw new IOException("cannot sync standard output: " + e.getMessage(), e);
+        syncFailure = e;
       }
-      hasUnsyncedBytes = false;
+    }
+    if (syncFailure != null) {
+      throw new IOException("cannot sync standard output: " + syncFailure.getMessage(), syncFailure);
     }
   }
 }

@@ -21,14 +21,15 @@ class ConsumedStreamTest {
   private long committedOffset;
   private boolean failsSync = true;
 
-  private final RecordOutput output =
-      new RecordOutput(
+  private RecordOutput createOutput() {
+ return new RecordOutput(
           OutputStream.nullOutputStream(),
           () -> {
             if (failsSync) {
               throw new IOException("disk error");
             }
           });
+}
 
   @Test
   void writesThePositionFileOnlyAfterTheOutputIsSynced() throws IOException {
@@ -39,7 +40,11 @@ class ConsumedStreamTest {
     assertThat(path).doesNotExist();
 
     failsSync = false;
-    stream.savePosition();
+    assertThatThrownBy(stream::savePosition).hasMessageContaining("disk error");
+    assertThat(path).doesNotExist();
+
+    nextOffset = 0;
+    printRecord(new PositionFile(path)).savePosition();
     assertThat(path).content().startsWith("1:");
   }
 
@@ -56,7 +61,13 @@ class ConsumedStreamTest {
     assertThat(committedOffset).isZero();
 
     failsSync = false;
-    stream.commitFinalPosition().join();
+    assertThatThrownBy(stream::commitFinalPosition).hasMessageContaining("disk error");
+    assertThat(committedOffset).isZero();
+
+    nextOffset = 0;
+    ConsumedStream nextRun = printRecord(/* positionFile= */ null);
+    nextRun.savePosition();
+    nextRun.commitFinalPosition().join();
     assertThat(committedOffset).isOne();
   }
 
@@ -77,6 +88,7 @@ class ConsumedStreamTest {
                       }
                       default -> throw new UnsupportedOperationException(method.getName());
                     });
+    RecordOutput output = createOutput();
     var printer = new RecordPrinter(output, RecordFormat.LINES, reader, Long.MAX_VALUE);
     var stream =
         new ConsumedStream(
