@@ -54,6 +54,7 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [A named reader whose name was lost skipped records](lost-reader-name-skips-records.md)
 - [A resumed reader forgot its future start time](named-reader-forgets-start-time.md)
 - [`consume` saved a position that did not match its output](end-time-skips-events.md)
+- [`consume` saved its position after a failed sync](repeated-sync-saves-position.md)
 - [A reader with metadata failed before its readable records](metadata-reader-drops-readable-records.md)
 - [A merge omitted a stream after a reset of the timestamps](merge-drops-stream-after-reset.md)
 - [A reader from the start failed as expired](from-start-fails-as-expired.md)
@@ -348,6 +349,8 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [Kafka consumers took two histories for one](recreated-stream-skips-kafka-records.md)
 - [A Kafka group's offset had no history](resumed-consumer-misses-truncation.md)
 - [A paused Kafka endpoint applied an old commit](paused-endpoint-reverts-commit.md)
+- [A paused commit still overrode `reader set`](paused-commit-overrides-reader-set.md)
+- [A loss stopped a running Kafka member whose commit had no epoch](loss-stops-running-java-consumer.md)
 - [A librdkafka group consumed nothing after an outage](group-stays-unassigned-after-outage.md)
 - [kafka-go and kafkajs 2.1 could not join a group](subscription-v1-closes-connection.md)
 - [Kafka groups used up a stream's reader names](kafka-groups-exhaust-reader-names.md)

@@ -4,7 +4,7 @@ A model paused an endpoint with a commit of offset 200 in its socket. The client
 
 **Cause.** A commit replaced any position, and only the endpoint's own memory of the group guarded it.
 
-**Fix.** Each connection remembers the offset that it has last fetched or committed. If the stored one has since gone back, or beyond the commit, the endpoint closes the connection, which also drops the commits behind it.
+**Fix.** Each connection remembers the offset that it has last fetched or committed. If the stored one has since gone back, or beyond the commit, the endpoint closes the connection, which also drops the commits behind it. A [later fix](paused-commit-overrides-reader-set.md) extends that to any change.
 A client that still waits repeats the commit on a new connection. `compareAndSetPosition` makes the check and the change one step.
 
 **Rejected.** Detecting a pause needs a timeout, and misses a delayed packet. An error code would admit the next commit in the socket.

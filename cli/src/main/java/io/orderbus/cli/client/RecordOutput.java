@@ -67,7 +67,8 @@ final class RecordOutput extends BufferedOutputStream {
       }
     }
     if (syncFailure != null) {
-      throw new IOException("cannot sync standard output: " + syncFailure.getMessage(), syncFailure);
+      throw new IOException(
+          "cannot sync standard output: " + syncFailure.getMessage(), syncFailure);
     }
   }
 }

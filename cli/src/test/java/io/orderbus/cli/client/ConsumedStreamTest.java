@@ -22,14 +22,14 @@ class ConsumedStreamTest {
   private boolean failsSync = true;
 
   private RecordOutput createOutput() {
- return new RecordOutput(
-          OutputStream.nullOutputStream(),
-          () -> {
-            if (failsSync) {
-              throw new IOException("disk error");
-            }
-          });
-}
+    return new RecordOutput(
+        OutputStream.nullOutputStream(),
+        () -> {
+          if (failsSync) {
+            throw new IOException("disk error");
+          }
+        });
+  }
 
   @Test
   void writesThePositionFileOnlyAfterTheOutputIsSynced() throws IOException {
