@@ -156,6 +156,7 @@ of its time, and [the manual](../README.md#documentation) that of today. Every a
 ## Reviews and trials by models
 
 - [Review of changed fault tests](test-changes-review.md)
+- [Review of the tests that changed since 0.5.0](changed-tests-since-0.5.0.md)
 - [Review of the features since cb7a11d](feature-review.md)
 - [Design audit](design-audit.md)
 - [Audit of the assumptions about libraries and services](assumptions-audit.md)

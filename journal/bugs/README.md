@@ -215,6 +215,7 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [Two histories had the same generation, and the same stream ids](generation-ids-repeat.md)
 - [Four suspects in the terms of two clusters](term-leads.md)
 - [A finalization did not wait for the targets](finalization-not-recorded.md)
+- [`HEALTHY` before a stream had rolled after a target's restart](healthy-before-roll.md)
 - [Relief returned a stream to a broker whose partition had just healed](relief-ignores-flapping.md)
 - [Rolls without offload grew the metadata past one frame](chains-outgrow-frame.md)
 - [Abandoned cold queries blocked all outcome queries](cold-queries-block-hot.md)
@@ -332,6 +333,8 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [`accept-older-metadata` would have reused stream ids with a higher stream limit](stream-ids-reused-after-loss.md)
 - [A failback could discard records that it had not exported](failback-without-export.md)
 - [A failback did not export a stream that the promoted cluster had deleted](failback-omits-deleted-stream.md)
+- [A failback removed a snapshot without exporting it](failback-omits-snapshots.md)
+- [A standby discards a snapshot that the primary has lost (open)](standby-discards-lost-snapshot.md)
 - [A failback and a switchover lost records that the primary kept forever](switchover-loses-retained-records.md)
 - [After a switchover, an expiry rule deleted the old primary's snapshot](switchover-stops-snapshot-renewal.md)
 - [A standby never copied the successor of a lost stream](standby-keeps-lost-stream.md)

@@ -10,6 +10,6 @@ A deletion between the export and the failback makes the command refuse, so that
 
 **Rejected.** A refusal would leave only a full copy, since a fenced cluster takes no deletion. Exporting everything that the promoted cluster has expired would write days of records after each long outage, which both retentions have given up.
 
-**Cost.** Such an export also has records from before the cut, which the application has processed. A snapshot that only the old primary has is still not exported; it is state that its records produce.
+**Cost.** Such an export also has records from before the cut, which the application has processed. [Snapshots](failback-omits-snapshots.md) are exported too.
 
 **Tests.** `StreamComparisonTest`, and the planted bug `failback-omits-deleted-stream` of the random runs.

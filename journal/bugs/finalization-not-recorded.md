@@ -6,6 +6,9 @@ A model found it by reading, and showed it in the simulation.
 
 **Cause.** `AdminRequests` answered every other change only once the targets of two zones had recorded its version, but a finalization at once.
 
-**Fix.** It takes the same wait, which can add about a second. `accept-older-metadata` still returns to the backup's level, unless the targets have a later term.
+**Fix.** It takes the same wait, which can add about a second.
+
+**Open.** `accept-older-metadata` still returns to the backup's level, unless the targets have a later term (`UpgradeTest.keepsTheFeatureLevelOnOlderMetadata`, expected to fail).
+A fix needs the level in the targets' manifest, in the heartbeat and in `AcceptMetadataLoss`. It was not tried.
 
 **Test.** `UpgradeTest.reportsControllerDirectoriesFromBeforeTheFinalization`.

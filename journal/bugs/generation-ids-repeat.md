@@ -25,7 +25,9 @@ The term's last stream id already travels to the peer, so the ranges need no new
 | Change `generation` itself | Saved positions and the named readers' rows hold it, and index `resumedOffsets` with it. They also have the history id, so they were right. |
 | Ids from the clock | A restore is repeated for each controller, and must give the same result. |
 
-**What remains.** Of two promotions that know nothing of each other, the later can have the lower id. No cluster can know what a cut-off peer has assigned, so each skip is an assumption: under 64 losses of a stream, and under 500,000 creations.
+**What remains.** Of two promotions that know nothing of each other, the later can have the lower id, and the loser's failback is then refused, because the indexes of its origin are above the winner's.
+`GenerationIdTest` has both cases, which are expected to fail. A range for each millisecond does not fit into the ids, and no other order is known to both clusters.
+No cluster can know what a cut-off peer has assigned, so each skip is an assumption: under 64 losses of a stream, and under 500,000 creations.
 Two restores from one bucket have equal ids, under different cluster ids. After about 1,000 promotions the ranges run out, and a promotion skips 10,000 ids as it did.
 
 **The manual's rule** "the saved offset or `END_OFFSET`, whichever is lower" was wrong if the old primary had an origin that the standby lacks. It now includes that origin's offset.

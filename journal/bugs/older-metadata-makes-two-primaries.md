@@ -20,6 +20,11 @@ while their link was up. After a switchover and one back, east's term was below 
 | The term in the bucket | The acceptance is one change of the controllers, which do not read the bucket. |
 
 **Cost.** One manifest write for each change of the term, about 50 bytes in each heartbeat, and after the first switchover or promotion one connection between each two brokers of the two clusters.
-If no target has the last term, both clusters can take appends until the peer's next dial, for about 5 s.
+
+**Open.** Each has a case in `SinglePrimaryTest` that is expected to fail. No fix was built.
+
+- If no target has the last term, both clusters can take appends until the peer's next dial: for about 5 s, or for as long as the link is down. The second rejected option is the only one that needs no record of the term.
+- A term holds one peer. A promoted cluster that switches over to a new standby stops dialing its old primary, which returns as a primary. Only a primary's report fences, so the new one would need
+  a list of former peers in its term, and `spec/terms.pml` a third cluster. Refusing that switchover until the fence would block it for good once the old region is lost.
 
 **Tests.** `SinglePrimaryTest`, and the random runs of `RecoveryRun`, with the planted bugs `term-not-recorded` and `term-not-reported`.

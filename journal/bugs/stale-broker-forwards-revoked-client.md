@@ -20,5 +20,8 @@ without a time limit. The manual conceded two more cases: reads at an isolated b
 **Cost.** With TLS only. A broker without a lease serves no reads: a zone that is cut off, or the last of three. Each broker makes two linearizable reads a second, and reads the clock for each client message and up to three times for each delivered entry;
 that was not timed. Brokers accept rights from targets, so a target's key can forge them. The wire format has `ReadTargetRights` and `ReadRights.enforcedVersion`.
 
+**Open.** A change does not wait for a target that is removed, declared lost, or drained and down. If that still runs, a broker that has missed both commands counts it for its lease.
+The HTTP port and the status need no lease, so that a cluster without a quorum can be diagnosed. `RightsLeaseTest` has a case for that target and one for the status, which are expected to fail.
+
 **Tests.** `RightsLeaseTest`. The random simulation revokes clients in 30% of its runs (`RevocationDriver`), and has the planted bugs `rights-without-lease` and `rights-lease-from-one-zone`.
 250 seeds missed both while the revocations only overlapped the existing faults, which end too soon. Each such run now has a cut that lasts until a confirmation.

@@ -23,6 +23,7 @@ A model also read that a failback kept retention marks whose copies of pages it 
 Adopting the start without waiting for the offload would delete pages of evicted producers before their copies are in the bucket.
 
 **Cost.** A switchover within seconds of an expiry waits for one upload of that stream, and is cancelled if the standby's bucket is down. A failback after an expiry in the old primary can wait for up to one retention, because a promoted cluster counts all records as new.
-An unreadable range counts only once a scan or a read has found it. A promotion names a divergence only if the standby's brokers have read the primary since their start.
+An unreadable range counts only once a scan or a read has found it. A promotion names a divergence only if the standby's brokers have read the primary since their start
+(`StandbyHistoryTest.reportsADivergenceAfterARestartWithoutThePrimary`, expected to fail). A fix would store the divergence in the standby's metadata; it was not tried.
 
 **Tests.** `StreamComparisonTest`. The random runs now fail back with a retention, and switch over with an expiring stream. They find the planted bug `handover-ignores-expiry` at seed 22. A run of 200 s on a busy machine ended without finding `failback-ignores-start`.

@@ -151,7 +151,7 @@ public interface Admin {
 
   /**
    * Makes a fenced cluster the standby of the promoted one. <b>It discards its unreplicated
-   * records</b>, so read them first. After {@code UNAVAILABLE}, call it again.
+   * records</b> and snapshots, so read them first. After {@code UNAVAILABLE}, call it again.
    *
    * @param exported the result of {@link #listUnreplicatedRecords}
    */

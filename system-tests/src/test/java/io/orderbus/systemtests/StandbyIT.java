@@ -75,6 +75,18 @@ class StandbyIT {
     standby.waitForStatus("HEALTHY", "[standby]");
 
     standby.killServers();
+    Path snapshot = Files.writeString(directory.resolve("book.bin"), "never copied");
+    primary
+        .runClient(
+            "gateway",
+            "",
+            "snapshot",
+            "store",
+            "orders",
+            snapshot.toString(),
+            "--producer=gateway",
+            "--offset=3")
+        .assertSuccess();
     primary.produceRecords("lost\n").assertSuccess();
     primary.killServers();
     standby.startNodes();
@@ -102,6 +114,8 @@ class StandbyIT {
         .contains("\"stream\":\"orders\"", "\"offset\":3", "\"producer\":\"gateway\"")
         .contains(Base64.getEncoder().encodeToString("lost".getBytes(StandardCharsets.US_ASCII)));
     assertThat(primary.consumeRecords(4)).isEqualTo("1\n2\n3\n4\n");
+    assertThat(directory.resolve("lost.jsonl.snapshots/orders/gateway@3"))
+        .hasContent("never copied");
   }
 
   private Path getVenue() {

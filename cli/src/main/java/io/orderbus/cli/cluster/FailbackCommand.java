@@ -39,7 +39,8 @@ final class FailbackCommand implements Callable<Integer> {
       names = "--export",
       required = true,
       paramLabel = "FILE",
-      description = "A new file for those records, with one JSON object in each line.")
+      description =
+          "A new file for those records, with one JSON object in each line. The snapshots go to FILE.snapshots.")
   Path exportFile;
 
   @Mixin ForceOption force;
@@ -57,6 +58,11 @@ final class FailbackCommand implements Callable<Integer> {
       Admin admin = client.getAdmin();
       List<UnreplicatedRecords> unreplicated = admin.listUnreplicatedRecords();
       List<ExportedStream> exported = exportRecords(client, unreplicated);
+      var snapshots =
+          new SnapshotExport(client.getSnapshotStore(), Path.of(exportFile + ".snapshots"), output);
+      int snapshotCount =
+          snapshots.exportSnapshots(
+              unreplicated.stream().map(UnreplicatedRecords::streamName).toList());
       Optional<String> pendingWork =
           wait.pollUntilDone(output, () -> tryFailback(admin, unreplicated), pending -> pending);
       output.printTable(exported);
@@ -64,6 +70,9 @@ final class FailbackCommand implements Callable<Integer> {
           pendingWork.orElse(
               "the cluster is a standby. The records from each START_OFFSET on are in "
                   + exportFile));
+      if (snapshotCount > 0) {
+        output.printText("its snapshots are in " + snapshots.directory());
+      }
       return (pendingWork.isPresent() ? ExitCode.IN_PROGRESS : ExitCode.SUCCESS).getValue();
     }
   }

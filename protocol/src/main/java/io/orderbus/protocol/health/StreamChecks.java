@@ -160,6 +160,21 @@ final class StreamChecks {
           "new records are stored only in zones %s."
               .formatted(ensemble.stream().map(Member::zone).collect(Collectors.joining(" and "))),
           "Provide an active target in the third zone. It joins within 16 s.");
+    } else {
+      checkRestartedMembers(stream, ensemble);
+    }
+  }
+
+  /** A target stores no entry of a segment that names its earlier run. */
+  private void checkRestartedMembers(StreamMetadata stream, List<Member> ensemble) {
+    List<String> restartedIds = getTargetIds(stream, ensemble, FenceEvidence.RESTARTED);
+    if (!restartedIds.isEmpty()) {
+      findings.add(
+          Kind.STREAM_UNDER_REPLICATED,
+          stream.name(),
+          "after a restart, new records are not yet stored on %s."
+              .formatted(String.join(", ", restartedIds)),
+          "Stop no other target until the owner has opened a new segment. If this lasts, read its log.");
     }
   }
 

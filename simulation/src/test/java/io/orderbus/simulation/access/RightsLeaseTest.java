@@ -37,6 +37,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes that have missed a change of the rights, and clusters without controllers. */
 final class RightsLeaseTest {
@@ -83,6 +84,47 @@ final class RightsLeaseTest {
               assertThat(reader.pollRecords((_, _, _) -> {}, 1)).isZero();
             })
         .hasMessageContaining("cannot confirm the clients' rights");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The broker has missed that the target is declared lost",
+      withExceptions = AssertionError.class)
+  void lostTargetRenewsNoLeaseOfAnIsolatedBroker() {
+    ServerHost broker = rights.findFollower();
+    ClientHost gateway = startClientOf("gateway", broker);
+    List<ServerHost> targets = List.copyOf(cluster.getServers(Role.STORAGE).subList(0, 2));
+    cluster.addServer(Role.STORAGE, targets.getFirst().getZone()).start();
+    cluster.runFor(ofSeconds(2));
+    cluster
+        .getNetworkFaults()
+        .isolateHosts(
+            host ->
+                host.equals(broker)
+                    || host.equals(gateway)
+                    || targets.stream().anyMatch(host::equals));
+    cluster.runFor(ofSeconds(5));
+    rights.waitForResult(
+        rights.startAdmin().getAdmin().declareTargetLostAsync(targets.getFirst().getName()));
+
+    assertThat(rights.applyRights(ADMIN).unconfirmedNodeIds()).isEmpty();
+
+    assertThatThrownBy(() -> rights.waitForResult(gateway.getClient().openReaderAsync(STREAM, 0)))
+        .hasMessageContaining("cannot confirm the clients' rights");
+  }
+
+  @Test
+  @ExpectedToFail(value = "The status needs no lease", withExceptions = AssertionError.class)
+  void isolatedBrokerServesNoStatusToARemovedClient() {
+    ServerHost broker = rights.findFollower();
+    ClientHost gateway = startClientOf("gateway", broker);
+    cluster.getNetworkFaults().isolateHosts(host -> host.equals(broker) || host.equals(gateway));
+
+    assertThat(rights.applyRights(ADMIN).unconfirmedNodeIds()).isEmpty();
+
+    assertThatThrownBy(
+            () -> rights.waitForResult(gateway.getClient().getAdmin().getClusterStatusAsync()))
+        .hasMessageContaining("right");
   }
 
   @Test

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Of two clusters that reach each other, one takes appends. Both start with 10 records. */
 final class SinglePrimaryTest {
@@ -102,6 +103,38 @@ final class SinglePrimaryTest {
 
     east.startOnBackup(runBoth(backup, targetBackup));
     east.cluster.runFor(ofSeconds(10));
+
+    assertThat(east.cluster.getMetadata().getTerm().role()).isEqualTo(ClusterRole.FENCED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the peer knows the term, and a backup of term 0 does not know the peer",
+      withExceptions = AssertionError.class)
+  void oldPrimaryTakesNoAppendIfItsTargetsLackTheTermToo() throws IOException {
+    Runnable backup = ControllerRollback.backUpControllers(east.cluster);
+    Runnable targetBackup = backUpTargetsAfterChange();
+    regions.switchOver(west.cluster);
+    regions.cutLink();
+
+    east.startOnBackup(runBoth(backup, targetBackup));
+    waitForOrigin(east);
+
+    assertThatThrownBy(() -> east.appendRecords(east.openProducer("gateway"), 1))
+        .hasMessageContaining("standby");
+  }
+
+  @Test
+  @ExpectedToFail(value = "A term holds one peer", withExceptions = AssertionError.class)
+  void oldPrimaryIsFencedAfterASwitchoverToANewStandby() {
+    east.cluster.getServers().forEach(ServerHost::kill);
+    regions.promoteStandby();
+    var rebuilt = new Regions(west.cluster, "north-");
+    rebuilt.verifyMirror(STREAM, 10);
+    rebuilt.switchOver(rebuilt.standby);
+
+    east.cluster.getServers().forEach(ServerHost::start);
+    east.cluster.runFor(ofSeconds(15));
 
     assertThat(east.cluster.getMetadata().getTerm().role()).isEqualTo(ClusterRole.FENCED);
   }

@@ -12,6 +12,7 @@ import io.orderbus.simulation.standby.Regions;
 import io.orderbus.transport.Cancellable;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A standby of a primary whose history has expired records, restores and accepted losses. */
 final class StandbyHistoryTest {
@@ -151,6 +152,28 @@ final class StandbyHistoryTest {
     primary.expireAllRecords();
     standby.restartBrokers();
     assertThat(standby.readRecords(0)).isEqualTo(listRecords("old", 0, 13));
+  }
+
+  /** The command "promote" repeats this problem. */
+  @Test
+  @ExpectedToFail(
+      value = "Only the brokers' memory has the primary's origins",
+      withExceptions = AssertionError.class)
+  void reportsADivergenceAfterARestartWithoutThePrimary() {
+    Producer producer = primary.openProducer("gateway");
+    startStandby();
+    primary.appendObjects(producer, 1);
+    primary.appendRecords(producer, 3);
+    primary.cluster.runFor(Duration.ofMillis(200));
+    primary.acceptLossOfAllDisks();
+    Operator operator = new Operator(regions.standby, "a");
+    operator.waitForProblem("standby_stopped");
+
+    regions.cutLink();
+    standby.restartBrokers();
+
+    assertThat(operator.waitForProblem("standby_stopped").description())
+        .contains("history differs");
   }
 
   @Test

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A change of roles keeps, exports or names what only one cluster has. Both start with 20 records.
@@ -215,6 +216,21 @@ final class StreamComparisonTest {
     assertThat(east.cluster.getMetadata().findStream("quotes")).isPresent();
     assertThat(new Operator(west.cluster, "a").waitForProblem("standby_stopped").description())
         .contains("quotes");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A skipped snapshot id looks like a deleted snapshot",
+      withExceptions = AssertionError.class)
+  void standbyKeepsASnapshotThatThePrimaryHasLost() throws IOException {
+    Runnable backup = ControllerRollback.backUpControllers(east.cluster);
+    new SnapshotCluster(east).storeSnapshot(producer, 20, CONTENT);
+    waitUntil("the copy", () -> !west.getMetadata().getSnapshots().committed().isEmpty());
+
+    startOnBackup(backup);
+    east.cluster.runFor(ofSeconds(10));
+
+    assertThat(west.getMetadata().getSnapshots().committed()).hasSize(1);
   }
 
   /** Only the primary expires the first 20 records, and it keeps the later ones forever. */

@@ -24,7 +24,7 @@ final class WriteIdTest {
     ArchiveCluster recreated = old.restartWithEmptyDisks();
     recreated.createStream(STREAM);
 
-    verifyWriteIsUnknown(recreated, lost);
+    verifyWriteIsUnknown(recreated, lost, "no such epoch");
   }
 
   @Test
@@ -46,7 +46,8 @@ final class WriteIdTest {
     old.appendObjects(old.openProducer("gateway"), 1);
     WriteId lost = appendRecord(old.restoreAs("drill", GapPolicy.FAIL), STREAM);
 
-    verifyWriteIsUnknown(old.restoreAs("new", GapPolicy.FAIL, /* seed= */ 3), lost);
+    verifyWriteIsUnknown(
+        old.restoreAs("new", GapPolicy.FAIL, /* seed= */ 3), lost, "may have been committed");
   }
 
   @Test
@@ -57,7 +58,10 @@ final class WriteIdTest {
     second.cluster.runFor(Duration.ofSeconds(10));
     second.getObjects().remove(second.listKeys().getFirst().toString());
 
-    verifyWriteIsUnknown(second.restoreAs("third", GapPolicy.TRUNCATE, /* seed= */ 3), lost);
+    verifyWriteIsUnknown(
+        second.restoreAs("third", GapPolicy.TRUNCATE, /* seed= */ 3),
+        lost,
+        "may have been committed");
   }
 
   /** A row lists four epochs, so the search reads entries that opened epochs of both clusters. */
@@ -82,21 +86,14 @@ final class WriteIdTest {
     }
   }
 
-  private static void verifyWriteIsUnknown(ArchiveCluster venue, WriteId lost) {
+  private static void verifyWriteIsUnknown(
+      ArchiveCluster venue, WriteId lost, String expectedMessage) {
     WriteId other = appendRecord(venue, lost.streamName());
 
     assertThat(other.streamId()).isEqualTo(lost.streamId());
     assertThat(other.sequence()).isEqualTo(lost.sequence());
-    boolean hasOrigin =
-        !venue
-            .cluster
-            .getMetadata()
-            .findStream(lost.streamId())
-            .orElseThrow()
-            .getOrigins()
-            .isEmpty();
     assertThatThrownBy(() -> venue.waitForResult(venue.client.getAppendOutcomeAsync(lost)))
-        .hasMessageContaining(hasOrigin ? "may have been committed" : "no such epoch");
+        .hasMessageContaining(expectedMessage);
   }
 
   /** Commits one record in a new epoch. */
