@@ -15,5 +15,6 @@ A connection without an offset uses the stream's lowest resumed offset. After th
 
 **Cost.** One rebalance, and the member repeats the records since its last surviving commit. On a new connection to a stream with several losses, it repeats those since the lowest one.
 A consumer without membership, or a member that moves to another endpoint before its commit is refused, still needs `reader set`.
+So does a member that joins again without such a refusal, as after the end of its session. In a run of `resumed-consumer-misses-truncation`, the member joined again and stopped with that error; why it joined again was not examined.
 
 **Test.** `KafkaLossIT`, with one member below the truncation and one beyond it. It does not cover the new connection.
