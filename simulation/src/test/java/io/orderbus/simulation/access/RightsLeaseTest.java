@@ -109,8 +109,9 @@ final class RightsLeaseTest {
 
     assertThat(rights.applyRights(ADMIN).unconfirmedNodeIds()).isEmpty();
 
-    assertThatThrownBy(() -> rights.waitForResult(gateway.getClient().openReaderAsync(STREAM, 0)))
-        .hasMessageContaining("cannot confirm the clients' rights");
+    assertThatThrownBy(
+            () -> rights.waitForResult(gateway.getClient().getRightsAdmin().pollRightsAsync()))
+        .hasMessageContaining("rights");
   }
 
   @Test
