@@ -43,6 +43,7 @@ final class AdminRequests {
 
   private static final class Request {
     AdminCommand command;
+    final long authorizationVersion;
     final Consumer<Result> callback;
     final long deadlineNanos;
     boolean attemptInFlight;
@@ -58,8 +59,13 @@ final class AdminRequests {
     /** The last metadata version that did not decide the command. */
     long undecidedVersion = -1;
 
-    Request(AdminCommand command, Consumer<Result> callback, long deadlineNanos) {
+    Request(
+        AdminCommand command,
+        long authorizationVersion,
+        Consumer<Result> callback,
+        long deadlineNanos) {
       this.command = command;
+      this.authorizationVersion = authorizationVersion;
       this.callback = callback;
       this.deadlineNanos = deadlineNanos;
     }
@@ -100,7 +106,8 @@ final class AdminRequests {
     this.inspector = inspector;
   }
 
-  void executeCommand(AdminCommand command, Consumer<Result> callback) {
+  /** Proposes {@code command} only while no rights are newer than {@code authorizationVersion}. */
+  void executeCommand(AdminCommand command, long authorizationVersion, Consumer<Result> callback) {
     if (requests.size() >= MAX_PENDING_REQUESTS) {
       callback.accept(createUnavailable("has %d pending requests".formatted(requests.size())));
       return;
@@ -110,7 +117,8 @@ final class AdminRequests {
       return;
     }
     long timeoutNanos = REQUEST_TIMEOUT * config.failureTimeout().toNanos();
-    Request request = new Request(command, callback, eventLoop.getTimeNanos() + timeoutNanos);
+    Request request =
+        new Request(command, authorizationVersion, callback, eventLoop.getTimeNanos() + timeoutNanos);
     requests.add(request);
     attemptRequest(request);
   }
@@ -199,6 +207,17 @@ final class AdminRequests {
   }
 
   private void attemptRequest(Request request) {
+    if (request.authorizationVersion < state.getMetadata().getRights().version()) {
+      // An earlier attempt may have been applied, and may itself have changed the rights.
+      if (request.undecidedVersion >= 0 || request.featureLevel != 0) {
+        completeIfDecided(request);
+      }
+      if (request.success == null) {
+        completeRequest(
+            request, Failure.createUnavailable("the broker lacks the last change of the rights"));
+      }
+      return;
+    }
     switch (request.command) {
       case CreateStream create -> {
         // Any deletion of that name may have followed a request without a base version.

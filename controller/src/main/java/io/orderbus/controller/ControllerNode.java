@@ -10,7 +10,6 @@ import io.orderbus.controller.ownership.HealthDelta;
 import io.orderbus.controller.ownership.HealthReport;
 import io.orderbus.controller.ownership.OwnershipPlanner;
 import io.orderbus.controller.ownership.TargetLists;
-import io.orderbus.controller.state.Change;
 import io.orderbus.controller.state.Change.UpdateStream;
 import io.orderbus.controller.state.ClusterState;
 import io.orderbus.node.ClusterClock;
@@ -50,7 +49,6 @@ import io.orderbus.protocol.message.ControllerMessage.StreamReport;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.message.Message.Request;
 import io.orderbus.protocol.message.Message.Response;
-import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.Incarnation;
 import io.orderbus.protocol.metadata.NodeInfo;
@@ -375,13 +373,18 @@ public final class ControllerNode implements Node {
     return run == null ? peerRuns.isIgnored(connection) : duplicates.isDuplicate(run);
   }
 
-  /** The last heartbeat on a connection has the version with which its broker checks clients. */
-  private boolean hasOutdatedAuthorization(Connection connection, Request request) {
-    return (request.command() instanceof OperatorCommand
-            || request.command() instanceof FinalizeUpgrade)
-        && !(Permissions.getRequired(request) instanceof Permission.Sender)
-        && metadataVersionsByConnection.getOrDefault(connection, Long.MAX_VALUE)
-            < getStoredRights().version();
+  /**
+   * Returns the metadata version with which the broker has authorized {@code request}, which is in
+   * the connection's last heartbeat, or {@link Long#MAX_VALUE} if no check applies.
+   */
+  private long getAuthorizationVersion(Connection connection, Request request) {
+    boolean needsCheck =
+        (request.command() instanceof OperatorCommand
+                || request.command() instanceof FinalizeUpgrade)
+            && !(Permissions.getRequired(request) instanceof Permission.Sender);
+    return needsCheck
+        ? metadataVersionsByConnection.getOrDefault(connection, Long.MAX_VALUE)
+        : Long.MAX_VALUE;
   }
 
   private void handleNodeMessage(Connection connection, Message message) {
@@ -404,15 +407,11 @@ public final class ControllerNode implements Node {
       case LoadReport report -> planner.handleLoadReport(report);
       case ProposeChange proposal when connection.getPeer().role() == Role.BROKER ->
           proposer.proposeChange(new UpdateStream(proposal));
-      case Request request when hasOutdatedAuthorization(connection, request) ->
-          connection.send(
-              new Response(
-                  request.requestId(),
-                  Result.Failure.createUnavailable(
-                      "the broker lacks the last change of the rights")));
-      case Request(long requestId, AdminCommand command) ->
+      case Request request when request.command() instanceof AdminCommand command ->
           adminRequests.executeCommand(
-              command, result -> connection.send(new Response(requestId, result)));
+              command,
+              getAuthorizationVersion(connection, request),
+              result -> connection.send(new Response(request.requestId(), result)));
       case Request request ->
           throw new MalformedDataException(
               "%s is a controller, and does not serve %s"
@@ -465,7 +464,7 @@ public final class ControllerNode implements Node {
     switch (message) {
       case PeerMessage.Raft(ConsensusMessage raftMessage) ->
           consensus.handleMessage(peerId, raftMessage);
-      case PeerMessage.Proposal(Change change) -> proposer.queueChange(change);
+      case PeerMessage.Proposal proposal -> proposer.handleProposal(proposal);
       case PeerMessage.RunIdentified _, PeerMessage.Health _ ->
           throw MalformedDataException.createUnexpected(message);
       case PeerMessage.Echo echo -> slowLeaderCheck.handleEcho(peerId, echo);

@@ -4,6 +4,7 @@ import io.orderbus.controller.consensus.ConsensusMessage;
 import io.orderbus.controller.ownership.HealthDelta;
 import io.orderbus.controller.state.Change;
 import io.orderbus.protocol.codec.Codec;
+import io.orderbus.protocol.codec.Since;
 import io.orderbus.protocol.codec.TypeId;
 import io.orderbus.protocol.health.ControllerReport;
 import io.orderbus.protocol.health.NodeCondition;
@@ -19,9 +20,14 @@ public sealed interface PeerMessage {
   @TypeId(2)
   record Health(HealthDelta delta) implements PeerMessage {}
 
-  /** Follower to leader: a change that a broker asked for. It is not forwarded again. */
+  /**
+   * Follower to leader: a change that a broker asked for. It is not forwarded again.
+   *
+   * @param rightsVersion the version of the follower's rights, or -1 from an earlier release
+   */
   @TypeId(3)
-  record Proposal(Change change) implements PeerMessage {}
+  record Proposal(Change change, @Since(value = 6, fallback = "-1") long rightsVersion)
+      implements PeerMessage {}
 
   /**
    * Sent on every tick, for {@link GracefulStop}.

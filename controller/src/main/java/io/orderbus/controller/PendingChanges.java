@@ -83,7 +83,7 @@ final class PendingChanges {
     return changes;
   }
 
-  private static boolean isCommand(Change change) {
+  static boolean isCommand(Change change) {
     return change instanceof Change.ApplyCommandInOrder
         || change instanceof Change.RaiseFeatureLevel;
   }

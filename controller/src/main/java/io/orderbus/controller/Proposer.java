@@ -45,6 +45,7 @@ final class Proposer {
   private final PendingChanges pendingWatermarks;
 
   private final List<Change> plannedChanges = new ArrayList<>();
+  private long queuedRightsVersion;
   private boolean entryInFlight;
   private boolean planDue = true;
   private boolean versionSkipDue = true;
@@ -94,15 +95,41 @@ final class Proposer {
     // An owner sends its proposal to the leader itself, and repeats it if that link is broken.
     boolean isForwarded = !isNewSegment(change) || pendingChanges.contains(change);
     if (queueChange(change) && isForwarded) {
+      var proposal = new PeerMessage.Proposal(change, getRightsVersion());
       consensus
           .findLeaderId()
           .filter(peers::isPeer)
-          .ifPresent(leaderId -> peers.sendMessage(leaderId, new PeerMessage.Proposal(change)));
+          .ifPresent(leaderId -> peers.sendMessage(leaderId, proposal));
+    }
+  }
+
+  /**
+   * Drops a command whose authorization was checked against older rights. The follower repeats it
+   * if the authorization is still current once it has the new ones.
+   */
+  void handleProposal(PeerMessage.Proposal proposal) {
+    boolean hasOlderRights =
+        proposal.rightsVersion() >= 0 && proposal.rightsVersion() < getRightsVersion();
+    if (!(hasOlderRights && PendingChanges.isCommand(proposal.change()))) {
+      queueChange(proposal.change());
+    }
+  }
+
+  private long getRightsVersion() {
+    return state.getMetadata().getRights().version();
+  }
+
+  /** Queued commands were authorized with the previous rights. Their requests check them again. */
+  private void removeCommandsIfRightsChanged() {
+    if (queuedRightsVersion != getRightsVersion()) {
+      queuedRightsVersion = getRightsVersion();
+      pendingChanges.removeCommands();
     }
   }
 
   /** Queues {@code change}. Returns false if it is applied already, or cannot be applied. */
-  boolean queueChange(Change change) {
+  private boolean queueChange(Change change) {
+    removeCommandsIfRightsChanged();
     if (getQueue(change).contains(change)) {
       return true;
     }
@@ -123,6 +150,7 @@ final class Proposer {
    * Appends the next entry, if this controller is a current leader and there is anything to change.
    */
   void replicateChanges() {
+    removeCommandsIfRightsChanged();
     if (!consensus.isLeader()
         || rollbackDetector.isBehindNodes()
         || !rollbackDetector.isConfirmed()) {
