@@ -298,6 +298,7 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [A broker that had missed a revocation served the client](stale-broker-forwards-revoked-client.md)
 - [A paused controller executed a revoked client's command](paused-controller-runs-revoked-command.md)
 - [`consume --allow-stale` fails with TLS (open)](allow-stale-fails-with-tls.md)
+- [A revoked administrator can declare a controller lost in an isolated zone (open)](revoked-admin-declares-controller-lost.md)
 - [Brokers that were cut off renewed an endpoint's lease](endpoint-lease-from-one-zone.md)
 - [A broker of 0.4.0 renewed an endpoint's lease](old-broker-renews-endpoint-lease.md)
 - [A revocation missed a renewed TLS session](renewed-session-ignores-revocation.md)

@@ -118,7 +118,8 @@ final class AdminRequests {
     }
     long timeoutNanos = REQUEST_TIMEOUT * config.failureTimeout().toNanos();
     Request request =
-        new Request(command, authorizationVersion, callback, eventLoop.getTimeNanos() + timeoutNanos);
+        new Request(
+            command, authorizationVersion, callback, eventLoop.getTimeNanos() + timeoutNanos);
     requests.add(request);
     attemptRequest(request);
   }
