@@ -65,6 +65,8 @@ final class LateRouteTest {
 
   @Test
   void movesNothingWhenAllPacketsOfAllNodesAreLate() {
+    // The first balancing moves three streams after about 4 s, also without a fault.
+    peak.runFor(ofSeconds(4));
     List<Integer> epochs = listEpochs();
 
     addDelay(_ -> true, _ -> true, /* delayMillis= */ 60);
