@@ -185,6 +185,8 @@ class ConnectionTest extends LoopbackTestBase {
     try (RawPeer peer = RawPeer.connect(server.listen(LONG_TIMEOUT, serverHandler))) {
       peer.writeHex(RawPeer.CLIENT_HANDSHAKE);
       Connection connection = serverHandler.takeOpened();
+      // The handshake counts toward the watermark until a socket thread has written it.
+      peer.readFirstFrame(/* expectedType= */ 0);
       Message message = createAppend(MEBIBYTE - APPEND_OVERHEAD_BYTES);
 
       server.runOnLoop(
