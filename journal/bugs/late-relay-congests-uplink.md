@@ -12,12 +12,12 @@ A model found it in the simulation. Each broker shares an uplink of 400 MB/s wit
 
 ## What remains
 
-`LimitedLinkTest` requires that no write is refused from 10 to 14 s after the heal, on 20 seeds, and is expected to fail. The state is bistable, so differences of a few seeds are noise.
+`LimitedLinkTest` requires that no write is refused from 10 to 14 s after the heal, on 40 seeds, and is expected to fail. The state is bistable, so differences of a few seeds are noise.
 
 | Variant | Seeds that pass | Remark |
 |---|---|---|
 | Before | 0 of 3 | |
-| **The fix** | 10 of 12 | |
+| **The fix** | 10 of 12 | 17 of 20 with the other changes of that day; 4 of 5 after a cut of 12 s |
 | Waiting for any relay of a loaded owner | 3 of 3 | The same traces as the fix, but a paused target would stall its zone for 200 ms |
 | The fix, and forwarding's timer restarts at each arrival | 2 of 3 | |
 | The fix, and forwarding has only its timeout of 100 ms | 3 of 12 | Many writes become unknown |
