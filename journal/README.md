@@ -167,4 +167,4 @@ of its time, and [the manual](../README.md#documentation) that of today. Every a
 
 ## Bugs
 
-Each bug has an entry in [bugs/](bugs/README.md).
+Each bug has an entry in [bugs/](bugs/README.md). [Open bugs and untried leads](open-bugs-and-leads.md) lists what remains.
