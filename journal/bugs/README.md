@@ -344,6 +344,8 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [A standby gave up its snapshot before it had the next one](standby-drops-snapshot-early.md)
 - [A restore from a standby's bucket had neither a snapshot nor its first records](standby-restore-omits-snapshot.md)
 - [A standby rejected a repeated command that had taken effect](creation-refused-after-commit.md)
+- [A standby stored entries above its feature level](switchover-to-later-level.md)
+- [One cut-off broker of the standby admitted a promotion](cut-broker-admits-promotion.md)
 - [A cancelled switchover hid an outage](cancelled-switchover-hides-outage.md)
 - [A switchover cleared the preferred zones](switchover-clears-preferred-zones.md)
 - [The sweep deleted the bundles of lost streams](bundles-of-lost-streams.md)

@@ -123,6 +123,8 @@ final class RequestRouter {
                   : new Result.Done());
       case Command.RequestSwitchover switchover ->
           broker.standby().getTerms().requestSwitchover(switchover, callback);
+      case Command.CheckPromotion _ ->
+          callback.accept(broker.standby().getTerms().checkPromotion());
       case TestPath test -> pathMonitor.handleTestRequest(test, callback);
       case ProbeLink probe ->
           pathMonitor.handleProbeRequest(connection.getPeer().nodeId(), probe, callback);
@@ -212,7 +214,10 @@ final class RequestRouter {
                   ErrorCode.PRECONDITION_FAILED,
                   "the standby has a release before 0.5.0, which cannot enforce the stored rights: upgrade it first"));
       case Command.PromoteStandby promotion ->
-          broker.standby().getTerms().requestPromotion(promotion, callback);
+          broker
+              .standby()
+              .getTerms()
+              .requestPromotion(promotion, this::checkPromotionAtPeers, callback);
       // Until a broker has reached the primary, the controllers do not know that the cluster is a
       // standby.
       case Command.CreateStream _, Command.CreateStreamInOrder _
@@ -220,6 +225,13 @@ final class RequestRouter {
           callback.accept(Failure.createStandbyRefusal());
       default -> broker.controllers().call(adminCommand, callback);
     }
+  }
+
+  private void checkPromotionAtPeers(Consumer<List<Result>> callback) {
+    streams
+        .getPeers()
+        .callAll(
+            new Command.CheckPromotion(), broker.config().failureTimeout().toNanos(), callback);
   }
 
   private void lookUpStream(LookupStream lookup, Consumer<Result> callback) {

@@ -158,6 +158,11 @@ final class FeedConnection {
 
     @Override
     public boolean prepareVisit() {
+      if (exceedsStandbyLevel()) {
+        // The next flush ends the feed.
+        dueFeeds.add(this);
+        return false;
+      }
       if (!canSend()) {
         blockedFeeds.add(this);
         return false;
@@ -173,11 +178,29 @@ final class FeedConnection {
     }
 
     void flush() {
+      if (exceedsStandbyLevel()) {
+        end(
+            "the primary has feature level %d, and the standby only level %d. Upgrade the standby, and run there: orderbus cluster finalize-upgrade"
+                .formatted(broker.metadata().getFeatureLevel(), getStandbyLevel()));
+        return;
+      }
       log.addNextCommitListener(commitListener);
       connection.send(
           new FeedStatus(
               request.feedId(), new LogPosition(log.getCommitIndex() + 1, log.getCommitOffset())));
       cursor.resume();
+    }
+
+    /**
+     * The standby stores entries unchanged, so its level must permit all that this cluster writes.
+     */
+    boolean exceedsStandbyLevel() {
+      return broker.metadata().getFeatureLevel() > getStandbyLevel();
+    }
+
+    /** An earlier release sends no level, which is at most its wire version. */
+    int getStandbyLevel() {
+      return request.featureLevel() == 0 ? connection.getWireVersion() : request.featureLevel();
     }
 
     void end(String cause) {

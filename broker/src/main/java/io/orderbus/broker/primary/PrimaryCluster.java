@@ -214,7 +214,7 @@ public final class PrimaryCluster {
             owner ->
                 linksByBrokerId.computeIfAbsent(
                     stream.ownerId(), _ -> createFeedLink(owner.info())))
-        .map(link -> link.startFeed(stream, start, listener));
+        .map(link -> link.startFeed(stream, start, localMetadata.getFeatureLevel(), listener));
   }
 
   /**

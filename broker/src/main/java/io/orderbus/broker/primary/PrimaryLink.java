@@ -65,8 +65,10 @@ final class PrimaryLink implements Link.Listener {
   }
 
   /** Starts a feed now, or once the link is connected. */
-  Feed startFeed(StreamMetadata stream, LogPosition start, Feed.Listener listener) {
-    var request = new StartFeed(nextFeedId++, stream.streamId(), stream.epoch(), start);
+  Feed startFeed(
+      StreamMetadata stream, LogPosition start, int featureLevel, Feed.Listener listener) {
+    var request =
+        new StartFeed(nextFeedId++, stream.streamId(), stream.epoch(), start, featureLevel);
     Feed feed = new Feed(this, request, listener);
     feedsById.put(request.feedId(), feed);
     link.send(request);

@@ -36,6 +36,10 @@ public final class TermSync {
   /** A standby cancels a handover in which no stream has confirmed for this long. */
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(3);
 
+  private static final Failure RUNNING_PRIMARY_REFUSAL =
+      createRefusal(
+          "the primary still answers: use a switchover, or stop it first, or both clusters would take appends");
+
   private final PrimaryCluster peer;
   private final EventLoop eventLoop;
   private final ClusterMetadata metadata;
@@ -136,6 +140,13 @@ public final class TermSync {
               "this cluster is not a standby: use only the addresses of the cluster that is to become the primary"));
     } else if (!peer.isFollowed() || !peer.isAnswering()) {
       callback.accept(Failure.createUnavailable("the broker does not reach the primary"));
+    } else if (peer.findOffer().isEmpty()
+        && metadata.getFeatureLevel() > peer.getMetadata().getFeatureLevel()) {
+      callback.accept(
+          createLevelRefusal(
+              metadata.getFeatureLevel(),
+              peer.getMetadata().getFeatureLevel(),
+              "the current primary"));
     } else {
       peer.sendCommand(
           new StartHandover(
@@ -165,6 +176,12 @@ public final class TermSync {
       callback.accept(Failure.createUnavailable("the broker does not reach the primary"));
       return;
     }
+    if (peer.getMetadata().getFeatureLevel() > metadata.getFeatureLevel()) {
+      callback.accept(
+          createLevelRefusal(
+              peer.getMetadata().getFeatureLevel(), metadata.getFeatureLevel(), "this cluster"));
+      return;
+    }
     var plan = new FailbackPlan(clusterId, metadata, peer.getMetadata());
     if (plan.findObstacle().isPresent()) {
       callback.accept(plan.findObstacle().get());
@@ -179,17 +196,43 @@ public final class TermSync {
     }
   }
 
-  /** Makes one attempt. The client repeats it while the result is {@code UNAVAILABLE}. */
-  public void requestPromotion(PromoteStandby request, Consumer<Result> callback) {
+  /**
+   * Makes one attempt. The client repeats it while the result is {@code UNAVAILABLE}.
+   *
+   * @param checkOtherBrokers collects {@link #checkPromotion} of this cluster's other brokers. One
+   *     that does not answer prevents nothing, since a promotion must work with a zone down.
+   */
+  public void requestPromotion(
+      PromoteStandby request,
+      Consumer<Consumer<List<Result>>> checkOtherBrokers,
+      Consumer<Result> callback) {
+    Optional<Failure> refusal = findPromotionRefusal();
+    if (refusal.isPresent()) {
+      callback.accept(refusal.get());
+      return;
+    }
+    checkOtherBrokers.accept(
+        results -> {
+          if (!metadata.getTerm().isPrimary() && results.contains(RUNNING_PRIMARY_REFUSAL)) {
+            callback.accept(RUNNING_PRIMARY_REFUSAL);
+          } else {
+            findPromotionRefusal()
+                .ifPresentOrElse(callback, () -> sendPromotion(request, callback));
+          }
+        });
+  }
+
+  /** Answers another broker of this cluster, which has a request for a promotion. */
+  public Result checkPromotion() {
+    return findPromotionRefusal().map(Result.class::cast).orElseGet(Result.Done::new);
+  }
+
+  private void sendPromotion(PromoteStandby request, Consumer<Result> callback) {
     long timeMillis =
         metadata.getFeatureLevel() >= LostHistory.FEATURE_LEVEL
             ? controllers.getClock().getTimeMicros() / 1000
             : 0;
-    findPromotionRefusal()
-        .ifPresentOrElse(
-            callback,
-            () ->
-                controllers.call(new PromoteStandby(request.baseVersion(), timeMillis), callback));
+    controllers.call(new PromoteStandby(request.baseVersion(), timeMillis), callback);
   }
 
   /** Returns why a promotion would leave two primaries, as far as this broker knows. */
@@ -209,8 +252,7 @@ public final class TermSync {
     }
     return Optional.of(
         peer.isConnected()
-            ? createRefusal(
-                "the primary still answers: use a switchover, or stop it first, or both clusters would take appends")
+            ? RUNNING_PRIMARY_REFUSAL
             : Failure.createUnavailable("the broker is still dialing the primary"));
   }
 
@@ -320,6 +362,13 @@ public final class TermSync {
         .filter(node -> node.info().role() == Role.BROKER)
         .map(node -> node.info().address())
         .toList();
+  }
+
+  private static Failure createLevelRefusal(
+      int primaryLevel, int standbyLevel, String standbyName) {
+    return createRefusal(
+        "%s has feature level %d, so it could not copy the entries of a primary with level %d. Upgrade it, and run there: orderbus cluster finalize-upgrade"
+            .formatted(standbyName, standbyLevel, primaryLevel));
   }
 
   private static Failure createRefusal(String message) {

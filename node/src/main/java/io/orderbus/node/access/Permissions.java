@@ -53,7 +53,7 @@ public final class Permissions {
       case Command.RequestSwitchover _, Command.RequestFailback _ -> Right.ADMINISTER_CLUSTER;
       case Command.PutMirror _, Command.DeleteMirror _ -> Sender.BROKER;
       case Command.JoinPrimary _, Command.ReportPeerTerm _ -> Sender.BROKER;
-      case Command.AdvanceFailback _ -> Sender.BROKER;
+      case Command.AdvanceFailback _, Command.CheckPromotion _ -> Sender.BROKER;
       case Command.StartHandover _, Command.EndHandover _ -> Sender.BROKER;
       case Command.SkipExpiredRecords skip -> new RightById(Action.ADMINISTER, skip.streamId());
       case Command.SetRetention set -> new RightById(Action.ADMINISTER, set.streamId());

@@ -477,6 +477,14 @@ public sealed interface Command {
   record GetCondition() implements Command {}
 
   /**
+   * Broker to broker, before a {@link PromoteStandby}. Result: {@link Result.Done}, or the failure
+   * with which the receiver would answer that command. It changes nothing.
+   */
+  @Since(6)
+  @TypeId(131)
+  record CheckPromotion() implements Command {}
+
+  /**
    * Broker or client to broker, to test their connection. Result: {@link Result.PathReported} for a
    * broker, and {@link Result.Done} for a client.
    *

@@ -26,10 +26,14 @@ public sealed interface FeedMessage extends Message {
    * gets.
    *
    * @param feedId unique within the connection
+   * @param featureLevel the standby's level, or 0 from an earlier release. The feed ends once the
+   *     primary's level is higher.
    */
   @Since(4)
   @TypeId(242)
-  record StartFeed(int feedId, int streamId, int epoch, LogPosition start) implements FeedMessage {
+  record StartFeed(
+      int feedId, int streamId, int epoch, LogPosition start, @Since(6) int featureLevel)
+      implements FeedMessage {
     public StartFeed {
       if (start.index() < 1 || start.offset() < 0) {
         throw new IllegalArgumentException("start=%s has no index or offset".formatted(start));

@@ -147,6 +147,32 @@ final class SinglePrimaryTest {
     verifyPromotionIsRefused();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b", "c"})
+  void promotionIsRefusedWhileOneZoneReachesThePrimary(String zone) {
+    east.cluster
+        .getNetworkFaults()
+        .cutBothWays(
+            east.cluster::hasHost,
+            host -> west.cluster.hasHost(host) && !host.getZone().equals(zone));
+    east.cluster.runFor(ofSeconds(8));
+
+    verifyPromotionIsRefused();
+  }
+
+  @Test
+  void promotionSucceedsWithAZoneOfTheStandbyDown() {
+    regions.cutLink();
+    west.cluster.getServers().stream()
+        .filter(server -> server.getZone().equals("c"))
+        .forEach(ServerHost::kill);
+
+    regions.promoteStandby();
+
+    west.appendRecords(west.openProducer("gateway"), 1);
+    assertThat(west.cluster.getMetadata().getTerm().role()).isEqualTo(ClusterRole.PROMOTED);
+  }
+
   @Test
   void promotionIsRefusedAfterLossOfAnyOneBrokerOfThePrimary() {
     for (ServerHost broker : east.cluster.getServers(Role.BROKER)) {

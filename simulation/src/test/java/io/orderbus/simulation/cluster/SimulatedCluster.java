@@ -116,8 +116,13 @@ public final class SimulatedCluster {
    * zones' names, and its hosts' names start with {@code namePrefix}.
    */
   public SimulatedCluster startStandby(String namePrefix) {
+    return startStandby(namePrefix, _ -> {});
+  }
+
+  /** The same, after {@code initializer} has prepared its servers. */
+  public SimulatedCluster startStandby(String namePrefix, Consumer<SimulatedCluster> initializer) {
     SimulatedCluster standby = new SimulatedCluster(this, namePrefix);
-    standby.startServers(_ -> {});
+    standby.startServers(initializer);
     return standby;
   }
 

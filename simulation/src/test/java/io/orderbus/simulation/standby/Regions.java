@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** A primary and its standby, 60 ms apart, with the checks that compare them. */
@@ -43,11 +44,17 @@ public final class Regions {
 
   /** The same, with {@code namePrefix} before the names of its hosts. */
   public Regions(SimulatedCluster primary, String namePrefix) {
+    this(primary, namePrefix, _ -> {});
+  }
+
+  /** The same, after {@code initializer} has prepared the standby's servers. */
+  public Regions(
+      SimulatedCluster primary, String namePrefix, Consumer<SimulatedCluster> initializer) {
     this.primary = primary;
     Predicate<Host> isRemote = host -> !primary.hasHost(host);
     primary.getNetworkFaults().addDelay(primary::hasHost, isRemote, () -> ONE_WAY_DELAY_NANOS);
     primary.getNetworkFaults().addDelay(isRemote, primary::hasHost, () -> ONE_WAY_DELAY_NANOS);
-    this.standby = primary.startStandby(namePrefix);
+    this.standby = primary.startStandby(namePrefix, initializer);
   }
 
   public Cancellable cutLink() {
