@@ -17,3 +17,21 @@ Files that only gained cases are omitted. No limit, timeout or seed of an existi
 | `monitoring/alerts-test.yml` | Two cases have an `up` series for an instance that they already had. | As strict. Their expectations are unchanged, and the input without it now has a case of its own. |
 | The rig's `WorkloadRun` and `Workload` | The prewritten memory includes the spill, which made a failing workload pass. | Accepted as [a repair of the rig](bugs/rig-omits-spill-memory.md): load, faults and limits are unchanged. It removes an accidental slowdown of all targets, which the product handled badly. That is now a known issue. |
 | `VersionListingTest`, `PageDirectoryTest`, `PrefetchWindowTest`, `ClientConnectionTest`, `NamedReaderTest`, `ArchiveCluster`, `ControllerRollback`, `ExpiryRuleTest`, `TestDeployment`, `KafkaEndpoint`, the simulated network, `retention-loses-checkpoint.patch` | Arguments, visibility, moved code or indentation. | The assertions are unchanged. |
+
+## Later changes
+
+Another model, which had written none of these changes, checked them by reading. It ran no test.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `LateRouteTest.movesNothingWhenAllPacketsOfAllNodesAreLate` | The fault starts 4 s later, after the first balancing. | As strict. By its author's runs, the old test failed without a fault. Seed, load, delay, window and assertions are unchanged. The placement is now balanced, but the window lies in the 4 s after a move, in which `Balancer` uses its smallest tolerance and no delay. |
+| `KafkaGroupIT.groupsLeaveNamesForOtherReaders` | The setup creates its 899 names 100 at a time, and retries on `UNAVAILABLE`. | **Weaker in its setup.** It no longer sends 899 concurrent requests, and it accepts `UNAVAILABLE` without checking that the owner changed, which was only inferred. It injects no fault, and its assertions on the limit are unchanged. Restored as the reviewer proposed: one burst, repeated only after a change of owner. |
+| `KafkaGroupIT.overtakenCommitChangesNothing` | Also offsets 15 and 10. | Stricter. |
+| `ConnectionTest.becomesWritableOnlyAfterPeerReads` | The peer first reads the server's handshake. | As strict. The queue starts empty, and the exact watermark and the timeouts are unchanged. |
+| `ConsumedStreamTest` | After a failed sync, the next one must fail too. A new output checks the success. | Stricter. The old cases saved a position after a failed sync. |
+| `WriteIdTest.verifyWriteIsUnknown` | Each case names its error. | As strict as in 0.5.0. This is the restoration above. |
+| `StandbyIT` | The failback must also export a snapshot that was never copied. | Stricter. |
+| `KafkaLossIT` | Two more members must recover from the loss. | Stricter. The first consumer's settings and assertions are unchanged. |
+| `ReaderRightsTest` | One more certificate. | As strict. |
+| `SimulatedCluster.startStandby`, `Regions` | Overloads with an initializer. | As strict. Existing callers get the same empty initializer. |
+| `RelayTest`, `SinglePrimaryTest`, `RightsLeaseTest`, `GenerationIdTest`, `LostReaderNameTest`, `StandbyHistoryTest`, `StreamComparisonTest`, `UpgradeTest` | New cases. | As strict. Only new cases are marked as expected to fail. |

@@ -21,6 +21,8 @@ Models wrote the fixes since 030f559d, and other models tested them. [Known issu
 | A rolling upgrade from 0.5.0 | About 440 writes were rejected on a starved machine, probably during a slow `stream move`. |
 | Prefetch | The windows of a client's readers have no total bound, and do not count the heap of tiny entries. |
 | A standby | A mirror stays on an owner that alone cannot reach the primary. A revoked administrator may change the rights at a new standby before its first merge. |
+| Terms | A superseded primary without controllers keeps appending on a broker that the promoted cluster cannot reach. `cluster promote` does not warn of a standby's missing start. |
+| `fromStart` | Once, after `skip-expired`, a reader's first record was beyond its `getNextOffset`. It had probably moved to the new start, as [intended](bugs/from-start-fails-as-expired.md), but nobody confirmed that. |
 | Snapshots | The window before a commit marker may also exist on a primary whose broker dies. |
 | The audit log | It drops lines in a flood of commands. |
 | The core, by reading only | A delayed watermark can leave a roll in `PROPOSED`. `SendQueue.addControlFrame` can pass the watermark without a later event. A tail reader's first fetch on a follower with only headers counts as a replay. A target keeps an abandoned roll's segment. A cold outcome query over thousands of epochs is slow. |

@@ -20,7 +20,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -180,24 +179,24 @@ class KafkaGroupIT {
   void groupsLeaveNamesForOtherReaders() throws IOException {
     createTopic("crowded", 1);
     // A setting fails with UNAVAILABLE if the stream's owner changes meanwhile.
-    for (List<Integer> indexes :
-        IntStream.range(0, 899).boxed().gather(Gatherers.windowFixed(100)).toList()) {
-      Awaitility.await()
-          .atMost(KafkaEndpoint.TIMEOUT)
-          .pollDelay(Duration.ZERO)
-          .ignoreExceptionsMatching(
-              failure ->
-                  failure.getCause() instanceof OrderbusException cause
-                      && cause.getCode() == OrderbusException.Code.UNAVAILABLE)
-          .untilAsserted(
-              () ->
-                  indexes.stream()
-                      .map(
-                          index ->
-                              client.getNamedReaders().setPositionAsync("crowded", "g" + index, 0))
-                      .toList()
-                      .forEach(CompletableFuture::join));
-    }
+    var attemptEpoch = new AtomicInteger();
+    Awaitility.await()
+        .atMost(KafkaEndpoint.TIMEOUT)
+        .pollDelay(Duration.ZERO)
+        .ignoreExceptionsMatching(
+            failure ->
+                failure.getCause() instanceof OrderbusException cause
+                    && cause.getCode() == OrderbusException.Code.UNAVAILABLE
+                    && client.getAdmin().describeStream("crowded").epoch() > attemptEpoch.get())
+        .untilAsserted(
+            () -> {
+              attemptEpoch.set(client.getAdmin().describeStream("crowded").epoch());
+              IntStream.range(0, 899)
+                  .mapToObj(
+                      index -> client.getNamedReaders().setPositionAsync("crowded", "g" + index, 0))
+                  .toList()
+                  .forEach(CompletableFuture::join);
+            });
     try (var connection = new KafkaConnection(port)) {
       assertThat(commitOffset(connection, "last", "crowded", 0)).isEqualTo(Errors.NONE);
       assertThat(commitOffset(connection, "extra", "crowded", 0))
