@@ -38,3 +38,20 @@ The same comparison for b0910ba, which adds the watermark markers and the limits
 | b0910ba | 2.17, 2.03, 2.52 | 4.98, 5.06, 6.10 | 9.0, 8.3, 13.8 | 7.71, 7.59, 7.16 | 0.04, 0.01, 0.03 |
 
 The latencies' ranges overlap, and the servers' median CPU time is 2% higher. Every run passed.
+
+## The fixes after 0.5.0
+
+These touch the append path: the lease on the rights reads the clock for each client message and delivery, each client's buffers are counted, a target's messages are counted, and Netty is 4.2.22.
+`scripts/scorecard venue-peak` ran 030f559d and 5cce8b66 alternately on another virtual machine of 32 cores, with TLS and emulated syncs. Each build had its own rig. Times are in ms.
+
+| Build | Steal, cores | Rejected | Ack p50 | Ack p99 | Read p99 | Longest stall | Server cores | Limits met, of 13 |
+|---|---|---|---|---|---|---|---|---|
+| 0.5.0 | 0.05 | 0 | 5.0 | 17.8 | 27.4 | 322 | 13.4 | 1 |
+| 5cce8b66 | 0.12 | 0 | 5.1 | 12.6 | 15.1 | 63 | 13.4 | 2 |
+| 0.5.0 | 1.57 | 0 | 7.3 | 34.2 | 37.4 | 111 | 13.9 | 1 |
+| 5cce8b66 | 1.26 | 0 | 7.5 | 33.7 | 38.5 | 138 | 14.2 | 1 |
+| 0.5.0 | 1.88 | 0 | 6.0 | 83.6 | 109 | 266 | 13.1 | 1 |
+| 5cce8b66 | 1.25 | 0 | 5.8 | 45.9 | 54.4 | 198 | 13.5 | 1 |
+
+Every history passed, and no write was unknown. Only the first pair was quiet, and neither build met the p99 of 10 ms in it. The ranges overlap, so the runs show no gain and no cost in latency.
+The servers used 0 to 0.4 cores more in each pair. No fix was timed by itself.

@@ -21,6 +21,7 @@ Models wrote the fixes since 030f559d, and other models tested them. [Known issu
 | A rolling upgrade from 0.5.0 | About 440 writes were rejected on a starved machine, probably during a slow `stream move`. |
 | Prefetch | The windows of a client's readers have no total bound, and do not count the heap of tiny entries. |
 | A standby | A mirror stays on an owner that alone cannot reach the primary. A revoked administrator may change the rights at a new standby before its first merge. |
+| An upgrade with a standby | A broker of 0.5.0 can neither refuse its own failback to a finalized primary nor veto a promotion. The standby then copies nothing until it is finalized. |
 | Terms | A superseded primary without controllers keeps appending on a broker that the promoted cluster cannot reach. `cluster promote` does not warn of a standby's missing start. |
 | `fromStart` | Once, after `skip-expired`, a reader's first record was beyond its `getNextOffset`. It had probably moved to the new start, as [intended](bugs/from-start-fails-as-expired.md), but nobody confirmed that. |
 | Snapshots | The window before a commit marker may also exist on a primary whose broker dies. |
@@ -29,6 +30,7 @@ Models wrote the fixes since 030f559d, and other models tested them. [Known issu
 | Producers | No heartbeat is sent between an epoch's end and the reopen. Two testers did not reproduce an effect. |
 | `PeakFailureTest.commitsEveryAcceptedWriteAtCapacityInOverload` | On one build, a reader was over 100 ms behind. Seeds 1 to 8 passed on the next, with and without that build's changes, so the margin is small. |
 | The planted bug `failback-ignores-start` | 200 s of random runs did not find it. |
+| A revocation on a renewed TLS session | Only the transport's test shows the fix. The script for real processes needs a quiet machine, and was too slow three times. |
 | `HttpsUploadTest`, `CredentialsChainTest` | Their requests timed out once, at a load average of 200. |
 
 ## Checks that held
