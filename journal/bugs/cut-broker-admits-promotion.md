@@ -1,6 +1,6 @@
 # One cut-off broker of the standby admitted a promotion
 
-A model found it on real processes, with the script `attack2-cut-broker-admits-promotion`.
+A model found it on real processes, with the script `cut-broker-admits-promotion`.
 
 **How it showed.** One zone of the standby lost its route to a healthy primary. `cluster promote` reached that zone's broker and exited with 0, which lost ten acknowledged records.
 

@@ -1,6 +1,6 @@
 # A loss stopped a running Kafka member whose commit had no epoch
 
-A model found this regression of an [earlier fix](resumed-consumer-misses-truncation.md) on real processes (`attack1-loss-stops-running-java-consumer`). After an accepted loss at offset 10, two Java consumers at offset 10 failed in `poll`. One had had no record yet, and the other committed `new OffsetAndMetadata(offset + 1)`.
+A model found this regression of an [earlier fix](resumed-consumer-misses-truncation.md) on real processes (`loss-stops-running-java-consumer`). After an accepted loss at offset 10, two Java consumers at offset 10 failed in `poll`. One had had no record yet, and the other committed `new OffsetAndMetadata(offset + 1)`.
 
 **Cause.** A commit without an epoch was refused while the row was stale, so that the member joined again and fetched its offset. But OffsetFetch refused each stale row.
 

@@ -1,6 +1,6 @@
 # A paused commit still overrode `reader set`
 
-A model tested the [earlier fix](paused-endpoint-reverts-commit.md) on real processes (`attack1-paused-commit-overrides-reader-set`). Two groups were at 100, and each had a commit of 200 in a paused endpoint. `reader set` moved them to 150 and 100. When the endpoint resumed, both were at 200, so their replays skipped records.
+A model tested the [earlier fix](paused-endpoint-reverts-commit.md) on real processes (`paused-commit-overrides-reader-set`). Two groups were at 100, and each had a commit of 200 in a paused endpoint. `reader set` moved them to 150 and 100. When the endpoint resumed, both were at 200, so their replays skipped records.
 
 **Cause.** The connection compared only offsets, and admitted any stored one from its last offset up to the commit's. It also admitted a deleted row.
 

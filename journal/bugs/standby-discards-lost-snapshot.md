@@ -1,6 +1,6 @@
 # A standby discards a snapshot that the primary has lost (open)
 
-A model found it on real processes (`attack2-standby-discards-lost-snapshot`). Release 0.5.0 has the same rule.
+A model found it on real processes (`standby-discards-lost-snapshot`). Release 0.5.0 has the same rule.
 
 **How it showed.** The primary accepted older metadata from before a snapshot. The standby then removed its intact copy, and stayed healthy.
 

@@ -1,6 +1,6 @@
 # A standby stored entries above its feature level
 
-A model found it on real processes, with the script `attack2-switchover-to-later-level`.
+A model found it on real processes, with the script `switchover-to-later-level`.
 
 **How it showed.** After a switchover from a cluster of 0.5.0 to one at level 6, the old primary copied a named reader's row of format 602. None of its brokers could then take the stream over.
 
