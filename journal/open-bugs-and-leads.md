@@ -17,7 +17,7 @@ Models wrote the fixes since 030f559d, and other models tested them. [Known issu
 
 | Where | Suspect |
 |---|---|
-| The lease on the rights | On starved cores it expires without a fault, and closes connections. No run of 0.5.0 was compared, and no quiet run has checked a failover with TLS since. |
+| The lease on the rights | On starved cores it expires without a fault, and closes connections. No run of 0.5.0 was compared. |
 | A rolling upgrade from 0.5.0 | About 440 writes were rejected on a starved machine, probably during a slow `stream move`. |
 | Prefetch | The windows of a client's readers have no total bound, and do not count the heap of tiny entries. |
 | A standby | A mirror stays on an owner that alone cannot reach the primary. A revoked administrator may change the rights at a new standby before its first merge. |
@@ -30,10 +30,17 @@ Models wrote the fixes since 030f559d, and other models tested them. [Known issu
 | Producers | No heartbeat is sent between an epoch's end and the reopen. Two testers did not reproduce an effect. |
 | `PeakFailureTest.commitsEveryAcceptedWriteAtCapacityInOverload` | On one build, a reader was over 100 ms behind. Seeds 1 to 8 passed on the next, with and without that build's changes, so the margin is small. |
 | The planted bug `failback-ignores-start` | 200 s of random runs did not find it. |
-| A revocation on a renewed TLS session | Only the transport's test shows the fix. The script for real processes needs a quiet machine, and was too slow three times. |
 | `HttpsUploadTest`, `CredentialsChainTest` | Their requests timed out once, at a load average of 200. |
 
 ## Checks that held
 
 On 0.5.0, a model recorded 5.75 million writes with TLS under 670 faults, with 0.5 to 8 ms of delay between zones. None was lost, duplicated or reordered.
 Two such histories after the fixes, with 863,000 writes on starved cores, showed none either, but both failed: one on stalls, and one also on a stream that a wrong option of the harness made it decode.
+
+These ran once each on b7c8203d, with TLS on an otherwise idle or partitioned machine:
+
+| Run | Result |
+|---|---|
+| `peak-zone-loss`, at 0.17 cores of steal time | The majority side rejected nothing, and the history passed. The ack p99 was 57 ms, the longest stall 386 ms, and 3 of 16 limits held. |
+| `scripts/test-upgrade` from 0.5.0 with `upgrade-small.yaml` | It passed, with its rollback and finalization. The longest stall was 157 ms. |
+| `rights/renewed-session-ignores-revocation` | It passed. Three earlier runs on a starved machine were too slow for a result. |
